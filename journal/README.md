@@ -137,7 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
-- [copy-keeps-the-seat-of-a-pair](bug-copy-keeps-the-seat-of-a-pair.md): A copy kept the seat of a pair.
+- [copy-keeps-the-seat-of-a-pair](bug-copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
 - [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
@@ -166,6 +166,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
 - [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
+- [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front hands on to a halted object fill the heap.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
@@ -196,6 +197,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
+- [lease-opens-a-seat-of-another-history](bug-lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
 - [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
@@ -230,6 +232,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-without-a-programme-pays-nothing](bug-oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-revives-an-old-group](bug-old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
 - [old-group-serves-after-a-recovery-elsewhere](bug-old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
+- [old-machines-of-a-moved-pair-serve-again](bug-old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](bug-old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
 - [one-bad-folder-stops-results-data](bug-one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](bug-one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
@@ -256,11 +259,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
 - [recover-hides-its-report-on-a-read-only-folder](bug-recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
 - [recover-in-a-clients-folder-founds-again](bug-recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
+- [recover-in-a-copy-with-a-node-folder-founds-again](bug-recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.
 - [recover-leaves-out-nodes-that-change-era](bug-recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
 - [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](bug-recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
+- [recovery-adds-results-to-a-cancelled-run](bug-recovery-adds-results-to-a-cancelled-run.md): A recovery adds results to a run that was cancelled before the backup.
 - [recovery-forgets-a-damaged-seat](bug-recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
@@ -348,6 +353,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [verify-ignores-the-programs-name](bug-verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
+- [verify-of-a-stopped-run-fills-the-heap](bug-verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
 - [verify-starves-behind-endless-objects](bug-verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [waiting-client-skips-results-after-a-restore](bug-waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](bug-warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
