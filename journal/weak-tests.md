@@ -41,7 +41,7 @@ A simulated test is exact at one commit, but any change of timing deals its sche
 | `StandardFaultsTest`, the packets of health | Left. Its seed has 9.6 a second, and the limit is 10. |
 | `HealthTest`, a quarter of the links | [One cause is fixed](bug-a-fault-gathers-the-run.md). |
 | `HealthTest`, a node that has lost its judges | [Fixed](bug-node-cut-from-its-judges-is-suspected.md). |
-| The counts of rare faults | [Left](bug-rare-count-depends-on-one-deal.md). |
+| The counts of rare faults | [Two are now met by aimed faults](bug-rare-count-depends-on-one-deal.md). The others are left. |
 | `OutageTest` | Three cases failed in their setup, when no checkpoint happened to be apart from the voters. They now wait for a commit that has one. |
 | `LongMethodTest.soDoesAWholeNode`, `OldBugsTest`, `PlantedBugsTest` | Left. |
 | The audit with seed 517004 | [A likely cause is known](bug-gathered-ring-is-spread-again.md), and open. |

@@ -1,6 +1,5 @@
 package idem.cluster.local;
 
-import idem.cluster.transport.FolderStamp;
 import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -13,6 +12,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
+import idem.cluster.transport.FolderStamp;
 import idem.cluster.transport.FoundingRight;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;

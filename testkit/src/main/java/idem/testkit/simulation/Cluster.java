@@ -38,7 +38,7 @@ final class Cluster {
     final Map<Integer, Long> suspectedNs = new HashMap<>();
 
     /** When each change of owners was proposed. One may wait in the log for long. */
-    final Map<RunCommand, Long> proposedNs = new IdentityHashMap<>();
+    final IdentityHashMap<RunCommand, Long> proposedNs = new IdentityHashMap<>();
 
     /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
     boolean eager;
