@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.local.Folders;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.transport.Address;
@@ -85,6 +86,22 @@ class LocalFolderTest {
         Files.createDirectory(copy.resolve("node-0"));
         assertThat(invoke(copy, "cluster", "recover").exitCode()).isOne();
         assertThat(copy.resolve("node-0")).isEmptyDirectory();
+    }
+
+    /** A `cluster up` that has failed in such a copy leaves an empty data folder there. */
+    @Test
+    @OpenBug(name = "up-then-recover-in-a-copy-founds-again", symptom = "the recovery in the copy")
+    void norDoesOneInWhichANodeWasStarted() throws IOException {
+        up(1);
+        succeed(cluster, "cluster", "down");
+        Files.createDirectories(copy.resolve("node-0/data"));
+        for (String file : List.of("cluster.properties", "founded", "node-size.properties")) {
+            Files.copy(cluster.resolve(file), copy.resolve(file));
+        }
+
+        assertThat(invoke(copy, "cluster", "recover").exitCode())
+                .as("the recovery in the copy")
+                .isNotZero();
     }
 
     @Test

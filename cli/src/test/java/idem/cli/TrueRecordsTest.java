@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -161,6 +162,14 @@ class TrueRecordsTest {
     @Test
     void slowObjectsAreNotAllRunAtOnceIfTheyWouldFillTheHeap() throws Exception {
         assertThat(verifyStopped("toil", "-XX:ActiveProcessorCount=1 -XX:+UseG1GC -Xmx80m"))
+                .contains("the reference confirms");
+    }
+
+    @Test
+    @OpenBug(name = "verify-fills-the-heap-with-late-allocation", symptom = "what verify said", sometimes = true)
+    void norAreThoseThatTakeTheirMemoryLate() throws Exception {
+        assertThat(verifyStopped("ponder", "-XX:ActiveProcessorCount=1 -XX:+UseG1GC -Xmx80m"))
+                .as("what verify said")
                 .contains("the reference confirms");
     }
 

@@ -27,6 +27,9 @@ public final class Echo implements Program {
         for (int i = 0; name.equals("toil") && i < 3; i++) {
             wiring.create("toiler-" + i, Voice.class, Echo::toil).speak();
         }
+        for (int i = 0; name.equals("ponder") && i < 3; i++) {
+            wiring.create("ponderer-" + i, Voice.class, Echo::ponderAndToil).speak();
+        }
         if (name.equals("throw")) {
             var _ = wiring.create("oracle", Oracle.class, by -> Future.of(1 / by))
                     .divide(0);
@@ -52,7 +55,15 @@ public final class Echo implements Program {
 
     /** Works for some seconds in 40 MB. */
     private static void toil() {
-        long[] table = new long[5 << 20];
+        toilIn(new long[5 << 20]);
+    }
+
+    private static void ponderAndToil() {
+        toilIn(new long[2]);
+        toil();
+    }
+
+    private static void toilIn(long[] table) {
         for (long step = 0; step < 1_500_000_000L; step++) {
             table[1] = table[1] * 0x9E3779B97F4A7C15L + (table[1] >>> 7) + step;
         }
