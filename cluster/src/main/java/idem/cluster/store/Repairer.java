@@ -10,12 +10,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps three copies of every lasting blob, and collects what nothing needs. The leader runs one while it leads.
@@ -30,6 +32,8 @@ public final class Repairer implements AutoCloseable {
     private static final int COPIES_AT_ONCE = 32;
     /** These include copies that only wait to be recorded, so that a slow control group does not set the pace. */
     private static final int REPAIRS_AT_ONCE = 256;
+    /** A disk fetches a whole blob before it finds that it can't write it, so it is then sent none for this long. */
+    private static final Duration REST = Duration.ofSeconds(5);
     /** A blob is stored before the control state names it. Whoever takes longer than this holds it, or must store it again. */
     private static final Duration ORPHAN_AGE = Duration.ofMinutes(30);
 
@@ -49,6 +53,10 @@ public final class Repairer implements AutoCloseable {
     private final Map<String, Set<Integer>> unrecorded = new HashMap<>();
 
     private final Set<String> beingRepaired = new HashSet<>();
+    /** The blobs whose last copy failed, the latest failure last. They take turns behind the others, and so starve none. */
+    private final Set<String> failed = new LinkedHashSet<>();
+
+    private final Set<Integer> resting = new HashSet<>();
     private int copying;
     /** The blobs that this round has yet to look at. */
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
@@ -101,7 +109,12 @@ public final class Repairer implements AutoCloseable {
             survey.pages().forEach(page -> collect(survey.disk(), page, blobs.keySet(), wanted));
         }
         wantedBefore = blobs;
-        unreviewed = blobs.values().iterator();
+        failed.retainAll(blobs.keySet());
+        unreviewed = Stream.concat(
+                        blobs.values().stream().filter(blob -> !failed.contains(blob.sha256())),
+                        failed.stream().map(blobs::get))
+                .toList()
+                .iterator();
         repairMore();
     }
 
@@ -193,6 +206,7 @@ public final class Repairer implements AutoCloseable {
         disks.ringFor(blob.sha256()).stream()
                 .filter(disk ->
                         !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
+                .filter(disk -> !resting.contains(disk.id()))
                 .findFirst()
                 .ifPresent(target -> track(blob, copy(blob, target)));
     }
@@ -213,8 +227,13 @@ public final class Repairer implements AutoCloseable {
         return copied.thenComposeAsync(
                 answer -> {
                     copying--;
+                    failed.remove(blob.sha256());
+                    if (answer instanceof BlobAnswer.Unwritable && resting.add(target.id())) {
+                        life.after(REST, () -> resting.remove(target.id()));
+                    }
                     repairMore();
                     if (!(answer instanceof BlobAnswer.Done)) {
+                        failed.add(blob.sha256());
                         disks.shun(target);
                         return CompletableFuture.completedFuture(null);
                     }

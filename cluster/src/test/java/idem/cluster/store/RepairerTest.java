@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +98,52 @@ class RepairerTest {
                         >= 4);
             }
         }
+    }
+
+    @Test
+    void copiesThatKeepFailingDoNotStarveTheOthers() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3))) {
+            BlobRef last = lastOfManyThatWaitForDiskTwo(shelves);
+            shelves.answerCopiesWith(2, new BlobAnswer.Missing(), Duration.ofMillis(700), new AtomicInteger());
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> shelves.disksWith(last).contains(1));
+            }
+        }
+    }
+
+    @Test
+    void aFullDiskIsNotMadeToFetchEveryResultInVain() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3))) {
+            BlobRef last = lastOfManyThatWaitForDiskTwo(shelves);
+            var copies = new AtomicInteger();
+            shelves.answerCopiesWith(2, new BlobAnswer.Unwritable("full"), Duration.ofMillis(50), copies);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> shelves.disksWith(last).contains(1));
+                assertThat(copies.get()).isLessThan(shelves.named.size() / 2);
+            }
+        }
+    }
+
+    /** Names results that are on disks 0 and 1, but for the last in the catalogue's order, which is only on 0. */
+    private static BlobRef lastOfManyThatWaitForDiskTwo(Shelves shelves) throws Exception {
+        shelves.retired.addAll(List.of(1, 2));
+        for (int size = 1; size <= 400; size++) {
+            String sha256 = Sha256.of(bytes(size));
+            shelves.named.put(sha256, new BlobRef(sha256, size, List.of(0, 1)));
+        }
+        BlobRef last = List.copyOf(shelves.named.values()).getLast();
+        try (BlobClient client = new BlobClient(shelves.client, shelves)) {
+            shelves.named.put(
+                    last.sha256(), client.putLasting(bytes((int) last.size())).get());
+            shelves.retired.remove(1);
+            for (BlobRef blob : shelves.named.values()) {
+                if (!blob.sha256().equals(last.sha256())) {
+                    client.putLasting(bytes((int) blob.size())).get();
+                }
+            }
+        }
+        shelves.retired.clear();
+        return last;
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -116,6 +117,18 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     void serveOnly(int id, byte[] piece) {
         byte[] answer = Disks.ANSWERS.encode(new BlobAnswer.Piece(piece));
         transports.get(id).onRequest(Service.BLOBS, (_, _) -> CompletableFuture.completedFuture(answer));
+    }
+
+    /** Makes a disk give one answer to every request for a copy, after a delay, and count them. It answers no other. */
+    void answerCopiesWith(int id, BlobAnswer answer, Duration delay, AtomicInteger copies) {
+        transports.get(id).onRequest(Service.BLOBS, (_, body) -> {
+            if (!(Disks.REQUESTS.decode(body).request() instanceof BlobRequest.Replicate)) {
+                return CompletableFuture.failedFuture(new IOException("no answer"));
+            }
+            copies.incrementAndGet();
+            return new CompletableFuture<byte[]>()
+                    .completeOnTimeout(Disks.ANSWERS.encode(answer), delay.toMillis(), TimeUnit.MILLISECONDS);
+        });
     }
 
     /** Makes all that a node sends take longer, as a narrow link does. */
