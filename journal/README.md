@@ -170,6 +170,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front hands on to a halted object fill the heap.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
+- [full-disk-starves-repair](bug-full-disk-starves-repair.md): One full disk starved the repair of the others.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
@@ -185,7 +186,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-names-follow-the-locale](bug-input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](bug-interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [jdk-singletons-copied](bug-jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
+- [jit-clones-without-the-fields](bug-jit-clones-without-the-fields.md): A clone had garbage in its fields.
 - [jit-compresses-the-sign-bit-wrongly](bug-jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
+- [jit-folds-a-range-test-wrongly](bug-jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
+- [jit-joins-the-wrong-strings](bug-jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.

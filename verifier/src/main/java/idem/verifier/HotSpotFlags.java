@@ -18,7 +18,7 @@ final class HotSpotFlags {
 
     private HotSpotFlags() {}
 
-    /** Turns a boolean flag off, if this JVM lets it be found. */
+    /** Clears the first byte of a flag, if this JVM lets it be found. That turns off a boolean, or a small limit. */
     static void turnOff(String flag) {
         try {
             new HotSpotFlags().clear(flag);

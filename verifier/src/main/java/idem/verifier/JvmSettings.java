@@ -25,31 +25,33 @@ public final class JvmSettings {
             "jdk.charset.GB18030");
 
     /**
-     * Lets hot code throw shared exceptions with no message, which the JDK quotes in its own. Its default is wrong, and only
-     * the compiler reads it, so it is turned off here for whoever starts a JVM in the usual way.
+     * The optimizations that are on by default and change results, each with the value that turns it off. Only the compiler
+     * reads them, so they are turned off here for whoever starts a JVM in the usual way.
      */
-    private static final String FAST_THROW = "OmitStackTraceInFastThrow";
-
-    /**
-     * Lets the compiler turn loops into vectors, which it gets wrong for some, such as a long that is rotated by the loop's
-     * counter. It is turned off in the same way. Kernels have vectors of their own, and don't need it.
-     */
-    private static final String AUTO_VECTORS = "UseSuperWord";
+    private static final Map<String, String> UNSOUND = Map.of(
+            // Hot code throws shared exceptions with no message, which the JDK quotes in its own.
+            "OmitStackTraceInFastThrow",
+            "false",
+            // Some loops go wrong in vectors, such as one that rotates a long by its counter. Kernels have their own.
+            "UseSuperWord",
+            "false",
+            // Two chains of appends are joined, and a test for null in the second is taken for the one in append.
+            "OptimizeStringConcat",
+            "false",
+            // A small object is cloned field by field, and its fields may be read before they are set.
+            "ArrayCopyLoadStoreMaxElem",
+            "0");
 
     /** The values that the JVM's flags must have. */
-    public static final Map<String, String> FLAGS = Map.of(
+    public static final Map<String, String> FLAGS = withUnsound(Map.of(
             // A snapshot holds a StringBuilder's bytes as they are.
             "CompactStrings",
             "true",
-            FAST_THROW,
-            "false",
-            AUTO_VECTORS,
-            "false",
             // The report of a failure names its line.
             "StackTraceInThrowable",
             "true",
             "MaxJavaStackTraceDepth",
-            "1024");
+            "1024"));
 
     /** A runtime that was linked without these formats numbers and dates otherwise, and knows fewer charsets. */
     private static final List<String> MODULES = List.of("jdk.charsets", "jdk.localedata");
@@ -69,14 +71,20 @@ public final class JvmSettings {
         }
     }
 
+    private static Map<String, String> withUnsound(Map<String, String> others) {
+        Map<String, String> flags = new TreeMap<>(others);
+        flags.putAll(UNSOUND);
+        return Map.copyOf(flags);
+    }
+
     private static List<String> remedies() {
         List<String> remedies = new ArrayList<>();
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        for (String flag : List.of(FAST_THROW, AUTO_VECTORS)) {
-            if (Boolean.parseBoolean(jvm.getVMOption(flag).getValue())) {
+        UNSOUND.forEach((flag, off) -> {
+            if (!jvm.getVMOption(flag).getValue().equals(off)) {
                 HotSpotFlags.turnOff(flag);
             }
-        }
+        });
         new TreeMap<>(FLAGS).forEach((flag, value) -> {
             if (!jvm.getVMOption(flag).getValue().equals(value)) {
                 remedies.add("with " + option(flag, value));

@@ -32,6 +32,8 @@ public final class NodeJvm {
     static final List<String> LAUNCHER = List.of(
             "-XX:-OmitStackTraceInFastThrow",
             "-XX:-UseSuperWord",
+            "-XX:-OptimizeStringConcat",
+            "-XX:ArrayCopyLoadStoreMaxElem=0",
             "--sun-misc-unsafe-memory-access=allow",
             "--enable-native-access=ALL-UNNAMED");
 

@@ -100,6 +100,7 @@ public final class Rewriter {
                 case Opcodes.MONITORENTER -> testForNull(method, instruction);
                 case Opcodes.MONITOREXIT -> method.instructions.set(instruction, new InsnNode(Opcodes.POP));
                 case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
+                case Opcodes.IF_ICMPGT, Opcodes.IF_ICMPLE -> mirror(method, (JumpInsnNode) instruction);
                 case Opcodes.LMUL -> hideFactor(method, instruction);
                 case Opcodes.NEW -> {
                     TypeInsnNode creation = (TypeInsnNode) instruction;
@@ -128,6 +129,19 @@ public final class Rewriter {
             method.instructions.insertBefore(
                     product, new FieldInsnNode(Opcodes.GETSTATIC, Substitutes.RUNTIME + "Products", "zero", "J"));
             method.instructions.insertBefore(product, new InsnNode(Opcodes.LADD));
+        }
+    }
+
+    /**
+     * Turns {@code a > b} into {@code b < a}, unless {@code b} is a literal. The optimizing compiler of Java 25 folds two tests
+     * of one left operand into a test against the size of their range, which overflows if that is every int. Only a range
+     * that includes its upper bound can be so large, and with no {@code >} or {@code <=} there is none.
+     */
+    private static void mirror(MethodNode method, JumpInsnNode jump) {
+        int last = jump.getPrevious().getOpcode();
+        if (last < Opcodes.ICONST_M1 || last > Opcodes.LDC) {
+            method.instructions.insertBefore(jump, new InsnNode(Opcodes.SWAP));
+            jump.setOpcode(jump.getOpcode() == Opcodes.IF_ICMPGT ? Opcodes.IF_ICMPLT : Opcodes.IF_ICMPGE);
         }
     }
 

@@ -136,7 +136,12 @@ final class Loops {
     private boolean hasExit(VarInsnNode counter, int step, BackEdge loop) {
         int above = 0;
         AbstractInsnNode next = Instructions.executable(counter.getNext());
+        boolean mirrored = false;
         for (; !(next instanceof JumpInsnNode); next = Instructions.executable(next.getNext())) {
+            if (next.getOpcode() == Opcodes.SWAP && next.getNext() instanceof JumpInsnNode) {
+                mirrored = true;
+                continue;
+            }
             int taken = operandsOf(next);
             if (taken < 0 || taken > above) {
                 return false;
@@ -147,10 +152,11 @@ final class Loops {
         if (code.indexOf(test.label) <= loop.from()) {
             return false;
         }
+        int rise = mirrored ? -step : step;
         return switch (test.getOpcode()) {
-            case Opcodes.IF_ICMPGE, Opcodes.IF_ICMPGT -> above == 1 && step > 0;
-            case Opcodes.IF_ICMPLE, Opcodes.IF_ICMPLT -> above == 1 && step < 0;
-            case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0;
+            case Opcodes.IF_ICMPGE, Opcodes.IF_ICMPGT -> above == 1 && rise > 0;
+            case Opcodes.IF_ICMPLE, Opcodes.IF_ICMPLT -> above == 1 && rise < 0;
+            case Opcodes.IFLT, Opcodes.IFLE -> above == 0 && step < 0 && !mirrored;
             default -> false;
         };
     }
