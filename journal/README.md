@@ -267,7 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](bug-recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
-- [recovery-adds-results-to-a-cancelled-run](bug-recovery-adds-results-to-a-cancelled-run.md): A recovery adds results to a run that was cancelled before the backup.
+- [recovery-adds-results-to-a-cancelled-run](bug-recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-forgets-a-damaged-seat](bug-recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.

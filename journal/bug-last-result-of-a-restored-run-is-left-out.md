@@ -13,14 +13,23 @@ The ledger has no place for an unconfirmed result in a run that is running or wh
 
 We weighed keeping every unconfirmed result of a cancelled run. But a run that is cancelled while it publishes always has some, so a recovery would change runs that had stopped in the only history there was.
 
+**A second fix,** for a disk that returns only after a new group has been made, or that no leader met and that knows no leader of its own. The old ledger was not there to compare its mark with.
+Each disk now keeps a file `histories` (`HistoryFile`). It notes the version at which each leader took over, so a mark that is past the end of its leader's reign on another disk shows two histories.
+And as it leaves a history, it notes its mark, the ends that it knew, and its unconfirmed results (`Departure`). Those are stranded if their run is known to have stopped in a history that has parted from
+the disk's, and in none that is in line with it. A recovery judges that from all the disks. The disk also asks the voters once it has joined (`HistoryKeeper`), so that `status` warns and a drain waits.
+
+We weighed having every disk that returns late strand all that is unconfirmed. That needs no new file, but changes runs that were cancelled in the only history there was.
+
 **What is left** is a disk that shows no second history.
 - Its mark is no later than the backup, which was then made within about a second of the save. Every byte is as if the result had never been saved and the voters had only restarted, in which case it must not be added. No fix is possible.
-- It returns only after a recovery has made a new group, or no leader had met it and it knows none that the others lack. The old ledger is not there to compare its mark with. A fix would keep each run's leaders with its end, in a new format. That was not tried.
+- Every disk that knew the other history has been lost since, or could not write its note. If some are left, but none of them is a voter's, a recovery finds the result, but nothing warns before that.
 
 The bytes stay on that disk, and `results --data` on its folder alone lists them until its node has joined.
 
 **Test.** `StrandedResultsTest`, of which three cases fail without the fix, and one shows that nothing is added in a single history. `itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks` is expected to fail.
 `FindingsTest.anEndRulesOutNoResultOfAnotherHistory` has the disks that know different leaders.
+Three more cases of `StrandedResultsTest` fail without the second fix, and one shows that a disk that returns late adds nothing in a single history.
 
 **Cost.** An index may have a new kind of record, in the old shape: a build without this fix reads it as unconfirmed results. Inventories and indexes' requests are longer.
 After a restore, a result that was stored but never saved may be saved by the recovery, with as many copies as were found until repair has made more.
+The second fix makes data folders format 3. Each node syncs one small record for each leader, and one that lists its runs for each history that it leaves. One that left with unconfirmed results asks each voter once after it starts.

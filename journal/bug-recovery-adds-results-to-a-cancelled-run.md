@@ -1,13 +1,17 @@
-# A recovery adds results to a run that was cancelled before the backup
+# A recovery added results to a run that was cancelled before the backup
 
-**This bug is open.** Nothing is lost by it, and the added bytes are the program's own. It breaks the promise that a stopped run never changes.
+**Found by** a tester of the control group's fixes. It came with [a fix for a lost result](bug-last-result-of-a-restored-run-is-left-out.md).
 
-**Found by** a tester of the control group's fixes. It came with [a fix for a lost result](bug-last-result-of-a-restored-run-is-left-out.md), which is kept since a loss is worse.
+**How it showed.** The voters were backed up as soon as `cancel` had returned, and later restored and recovered. The run went from 1,473 results to 1,537. With a backup five seconds later it did not change.
+Nothing was lost, and the added bytes were the program's own, but a stopped run must never change.
 
-**How it shows.** The voters are backed up as soon as `cancel` has returned, and later restored and recovered. The run went from 1,473 results to 1,537. With a backup five seconds later it did not change.
+**Cause.** An index hears of a run's end a second late. Until then it can't rule out its unconfirmed results, and a recovery of two histories saved those in any run that had not finished.
 
-**Cause.** An index hears of a run's end a second late. Until then it can't rule out its unconfirmed results, and a recovery of two histories saves those in any run that has not finished.
+**Fix.** Each disk says which ends its history has (`DiskHistory`): those in its index, and those in its seats' logs as far as its mark shows that they were committed. A run gains nothing if two disks
+that have parted know the same end, no disk knows of more results, and every disk is in line with one that knows the end (`Findings.endedInBoth`). The recovery tells the nodes so as they leave their era, and they strand nothing of such a run.
 
-**A way to fix it.** Add nothing to a run whose end both histories have. The disks would have to note that before they enter the new era, since their histories can't be told apart afterwards. That has not been tried.
+If only one history's end can be seen, because the other's disks are down or lost, the results are still added. They may have been saved there, and a loss is worse.
 
-**Test.** `FindingsTest.anEndThatBothHistoriesHaveRulesOutAllOthers`, which is expected to fail.
+**Test.** `StrandedResultsTest.nothingIsAddedToARunThatWasCancelledJustBeforeTheBackup` and `FindingsTest.anEndThatBothHistoriesHaveRulesOutAllOthers`, which fail without the fix. The second also shows that a third history keeps the result.
+
+**Cost.** An inventory names each stopped run once more.

@@ -84,6 +84,7 @@ These do more work than before:
 - Data folders have a format number. No node starts on a folder of `1aa4a72`. No saved result is lost by that: `idem results --data` reads such folders.
 - Format 2 only adds to format 1, and a node takes such a folder over for good. Its unfinished runs fail, as under any other build, and keep their results.
 - An index may hold records of stranded results, in the shape of format 2. An earlier build reads them as unconfirmed.
+- Format 3 adds a file `histories` to format 2, and is taken over in the same way.
 - Nodes keep a memo and a lease in `/dev/shm`, and note the era and the voters in the cluster's folder.
 - The ledger, its entries, images (`IMG2`), outcomes, indexes and most messages have changed. Nodes of the two builds could not work together before, either.
 - A connection without TLS begins with a challenge.

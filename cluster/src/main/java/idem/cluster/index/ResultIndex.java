@@ -83,6 +83,12 @@ public final class ResultIndex implements ResultNames {
             }
         }
 
+        synchronized boolean accountsFor(List<SavedResult> doubtful) {
+            return doubtful.stream()
+                    .allMatch(result -> results.contains(result.name())
+                            || result.blob().sha256().equals(strandedHashes.get(result.name())));
+        }
+
         synchronized Extent extent(Predicate<String> hasCopy) {
             boolean stopped = results.size() >= resultsAtStop;
             return new Extent(
@@ -183,14 +189,23 @@ public final class ResultIndex implements ResultNames {
         add(runs.stream().map(ResultIndex::aside).toList());
     }
 
+    /** Lists the results that the index can neither confirm nor rule out. */
+    public List<RunListing> unconfirmed() {
+        return RunListing.byRun(Reading.of(file).runs()).stream()
+                .filter(run -> !run.unconfirmed().isEmpty())
+                .map(run -> run.only(List.of(), run.unconfirmed()))
+                .toList();
+    }
+
     /**
-     * Notes durably that the disk is leaving one of two histories. The results that are unconfirmed now may have been saved in
+     * Notes durably that some results were unconfirmed when the disk left one of two histories. They may have been saved in
      * that one, so no end that their run has in the other shows that they were not.
      */
-    public void strand() throws IOException {
-        add(RunListing.byRun(Reading.of(file).runs()).stream()
-                .filter(run -> !run.unconfirmed().isEmpty())
-                .map(run -> new IndexUpdate(run.only(List.of(), run.unconfirmed()), STRANDED, STRANDED))
+    public void strand(List<RunListing> runs) throws IOException {
+        add(runs.stream()
+                .filter(run ->
+                        !knowledge.getOrDefault(run.identity(), new Knowledge()).accountsFor(run.unconfirmed()))
+                .map(run -> new IndexUpdate(run, STRANDED, STRANDED))
                 .toList());
     }
 

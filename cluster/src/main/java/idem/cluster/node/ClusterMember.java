@@ -232,7 +232,7 @@ public final class ClusterMember implements AutoCloseable {
         public void viewed(View view) {
             Hosts joined = Objects.requireNonNull(hosts);
             joined.follow(view);
-            machine.votersAre(view.voters());
+            machine.viewed(view);
             Directory directory = membership.directory();
             indexFollower.viewed(
                     view,

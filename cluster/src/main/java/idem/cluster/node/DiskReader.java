@@ -2,9 +2,15 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.consensus.ratis.SeatFolders;
+import idem.cluster.index.HistoryFile;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.DiskHistory;
+import idem.cluster.protocol.Mark;
 import idem.cluster.store.LastingFiles;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
@@ -12,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,22 +39,58 @@ public record DiskReader(Path root) {
         if (!known && !(format == FolderFormat.UNNUMBERED && ResultIndex.isInThisFormat(DataFolder.indexIn(root)))) {
             throw FolderFormat.refusal(root, format);
         }
-        List<SeatArchive> seats = known ? SeatArchive.readAll(DataFolder.controlIn(root)) : List.of();
         List<String> unreadable = new ArrayList<>();
-        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         List<RunListing> stranded = new ArrayList<>();
+        // The mark is read after the index, so that it is not behind the ends that the index gives.
+        List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), unreadable::add, stranded::add)
+                .toList();
+        Mark mark = known ? SeatFolders.markIn(DataFolder.markIn(root)) : Mark.NONE;
+        List<SeatArchive> seats = known ? SeatArchive.readAll(DataFolder.controlIn(root), mark) : List.of();
+        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         return new DiskContents(
-                RunListing.byRun(Stream.concat(
-                        seats.stream().flatMap(seat -> seat.runs().stream()),
-                        ResultIndex.read(DataFolder.indexIn(root), unreadable::add, stranded::add))),
+                RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
                 hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
                 unreadable,
                 stranded,
-                new DiskContents.History(
-                        known ? SeatFolders.drawsUpTo(DataFolder.markIn(root)) : Set.of(),
-                        seats.stream().anyMatch(SeatArchive::halted)));
+                known ? history(mark, seats, indexed) : DiskHistory.UNKNOWN,
+                DataFolder.historiesIn(root).departures());
+    }
+
+    /** Says which history the folder is of, given what has been read of it. */
+    DiskHistory history(Mark mark, List<SeatArchive> seats, List<RunListing> indexed) {
+        HistoryFile notes = DataFolder.historiesIn(root);
+        Set<Long> draws = SeatFolders.drawsUpTo(mark, DataFolder.markIn(root));
+        List<Ledger> ledgers = seats.stream().map(SeatArchive::committed).toList();
+        Map<Long, Long> lastVersions = new HashMap<>();
+        Stream.concat(
+                        notes.successions().stream(),
+                        ledgers.stream().map(ledger -> ledger.roster().lineage().reigns()))
+                .forEach(reigns -> {
+                    for (int next = 1; next < reigns.size(); next++) {
+                        Lineage.Reign successor = reigns.get(next);
+                        if (draws.contains(successor.draw())) {
+                            lastVersions.put(reigns.get(next - 1).draw(), successor.firstVersion() - 1);
+                        }
+                    }
+                });
+        Map<String, Integer> ends = new HashMap<>();
+        Stream.concat(
+                        indexed.stream(),
+                        ledgers.stream()
+                                .flatMap(ledger -> ledger.runs().stream().map(RunRecord::listing)))
+                .forEach(run -> Optional.ofNullable(run.stop())
+                        .filter(RunListing.Stop::isConfirmed)
+                        .ifPresent(stop -> ends.merge(run.identity(), stop.results(), Math::max)));
+        // An index keeps what it learned in the histories that it has left.
+        notes.departures().forEach(left -> left.history().ends().forEach(ends::remove));
+        return new DiskHistory(
+                draws,
+                seats.stream().anyMatch(SeatArchive::halted),
+                new Lineage.Point(mark.draw(), mark.version()),
+                lastVersions,
+                ends);
     }
 
     /** Returns those of some hashes for which the folder has a copy with the right bytes. */

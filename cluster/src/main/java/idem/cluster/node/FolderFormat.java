@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FolderFormat {
     /** Goes up with any change to what a folder stores. */
-    static final int CURRENT = 2;
+    static final int CURRENT = 3;
 
     /** Of a folder from before formats had numbers. */
     static final int UNNUMBERED = 0;

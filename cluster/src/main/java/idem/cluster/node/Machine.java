@@ -4,15 +4,14 @@ import idem.cluster.consensus.SeatDisk;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
-import idem.cluster.transport.Address;
 import idem.engine.host.RunHost;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,8 +43,8 @@ public interface Machine {
     /** Notes, durably, the history that the disk has joined. */
     void joined(long history) throws IOException;
 
-    /** Takes note of the voters in each view. It does not block. */
-    default void votersAre(List<Address> voters) {}
+    /** Takes note of each view. It does not block. */
+    default void viewed(View view) {}
 
     /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */
     void leaveHistory();

@@ -12,6 +12,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.View;
 import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.Disk;
@@ -41,6 +42,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -57,10 +59,12 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final HistoryKeeper histories;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String disabledClass;
     private volatile boolean ofTwoHistories;
+    private volatile Set<String> endedInBoth = Set.of();
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -125,6 +129,8 @@ public final class Node implements AutoCloseable {
         var memo = new MemoFile(settings.memory(), settings.config(), settings.address(), transport.era());
         var machine = new RealMachine(new SeatFolders(
                 data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
+        histories = new HistoryKeeper(
+                DataFolder.historiesIn(settings.data()), machine.index(), new Calls(transport), transport.loop());
         member = new ClusterMember(settings.config(), who, transport, machine);
         watchdog = new Watchdog(
                 settings,
@@ -167,6 +173,11 @@ public final class Node implements AutoCloseable {
         return ofTwoHistories;
     }
 
+    /** See {@link Request.EnterEra#endedInBoth}. */
+    Set<String> endedInBoth() {
+        return endedInBoth;
+    }
+
     /** Completes when the node is to join as a new disk, beside a copy of its folder. It should then be closed. */
     CompletableFuture<Void> copied() {
         return copied;
@@ -178,6 +189,7 @@ public final class Node implements AutoCloseable {
         watchdog.close();
         transport.close();
         member.close();
+        histories.close();
         workers.close();
         data.close();
     }
@@ -223,7 +235,8 @@ public final class Node implements AutoCloseable {
                             Math.max(onDisk.lastRun(), index.lastRun()),
                             onDisk.unreadable(),
                             onDisk.stranded(),
-                            onDisk.history()));
+                            onDisk.history(),
+                            onDisk.departures()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -287,8 +300,9 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
-        public void votersAre(List<Address> voters) {
-            notes.votersAre(voters);
+        public void viewed(View view) {
+            notes.votersAre(view.voters());
+            histories.viewed(view);
         }
 
         @Override
@@ -340,8 +354,11 @@ public final class Node implements AutoCloseable {
                             .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
+                case Request.PastHistories _ ->
+                    CompletableFuture.completedFuture(new Reply.PastHistories(histories.pastHistories()));
                 case Request.EnterEra enter -> {
                     if (enter.fromTwoHistories() && enter.era().isAfter(transport.era())) {
+                        endedInBoth = enter.endedInBoth();
                         ofTwoHistories = true;
                     }
                     met(enter.era());

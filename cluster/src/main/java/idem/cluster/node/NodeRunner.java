@@ -78,7 +78,7 @@ public final class NodeRunner implements AutoCloseable {
                 .thenAccept(era -> restart(
                         started,
                         "the cluster has been recovered, so this node joins its era " + era,
-                        data -> enter(era, started.isOfTwoHistories(), data)));
+                        data -> enter(era, started, data)));
         var _ = started.copied()
                 .thenRun(() -> restart(
                         started,
@@ -102,15 +102,16 @@ public final class NodeRunner implements AutoCloseable {
         }
     }
 
-    private void enter(Era era, boolean ofTwoHistories, DataFolder data) throws IOException {
-        if (ofTwoHistories) {
-            data.strandResults();
-        }
+    private void enter(Era era, Node stopped, DataFolder data) throws IOException {
         // The era may be the one that it was in, if the recovery kept a group that had been restored.
         new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
                 .delete();
         new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
         new MemoFile(settings.memory(), settings.config(), settings.address(), era).delete();
-        data.enter(era);
+        if (stopped.isOfTwoHistories()) {
+            data.enterFromTwoHistories(era, stopped.endedInBoth());
+        } else {
+            data.enter(era);
+        }
     }
 }

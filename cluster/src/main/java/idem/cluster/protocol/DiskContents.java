@@ -3,7 +3,6 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
  * @param lastRun the highest number that it knows to have been given out or skipped
  * @param unreadable the files and folders that could not be read whole
  * @param stranded see {@link idem.cluster.index.ResultIndex#strand}
+ * @param departures from the histories that it was of before
  */
 public record DiskContents(
         List<RunListing> runs,
@@ -24,26 +24,10 @@ public record DiskContents(
         long lastRun,
         List<String> unreadable,
         List<RunListing> stranded,
-        History history) {
-    /**
-     * Which history a disk is of.
-     *
-     * @param draws of all the leaders up to its mark, or none if they are not known
-     * @param halted whether a seat's log shows that it met another
-     */
-    public record History(Set<Long> draws, boolean halted) {
-        public static final History UNKNOWN = new History(Set.of(), false);
-
-        /** Different eras share no leader, and one that merely lags has no leader of its own. */
-        public boolean hasPartedFrom(History other) {
-            return !Collections.disjoint(draws, other.draws)
-                    && !draws.containsAll(other.draws)
-                    && !other.draws.containsAll(draws);
-        }
-    }
-
+        DiskHistory history,
+        List<Departure> departures) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, copies, nodes, 0, List.of(), List.of(), History.UNKNOWN);
+        this(runs, copies, nodes, 0, List.of(), List.of(), DiskHistory.UNKNOWN, List.of());
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

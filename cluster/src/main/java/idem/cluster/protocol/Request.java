@@ -94,10 +94,17 @@ public sealed interface Request {
     /** Asks a node which of some lasting blobs its disk has, with the right bytes. */
     record ReadBack(List<String> hashes) implements ForMachine {}
 
-    /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
-    record EnterEra(Era era, boolean fromTwoHistories) implements ForMachine {
+    /** Asks a node what it noted of the histories that its disk has left. */
+    record PastHistories() implements ForMachine {}
+
+    /**
+     * Has a node leave its era for this one, if this is later. It answers with where it is so far.
+     *
+     * @param endedInBoth the identities of runs that stopped alike in the two histories
+     */
+    record EnterEra(Era era, boolean fromTwoHistories, Set<String> endedInBoth) implements ForMachine {
         public EnterEra(Era era) {
-            this(era, false);
+            this(era, false, Set.of());
         }
     }
 

@@ -1,7 +1,9 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.Departure;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.DiskHistory;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,7 +22,8 @@ import java.util.stream.Stream;
 public final class Findings {
     private final Map<String, List<Integer>> holders = new HashMap<>();
     private List<RunListing> runs = List.of();
-    private final Set<DiskContents.History> histories = new HashSet<>();
+    private final Set<DiskHistory> histories = new HashSet<>();
+    private final List<Departure> departures = new ArrayList<>();
     private boolean twoHistories;
     private List<RunListing> stranded = List.of();
 
@@ -36,12 +40,31 @@ public final class Findings {
         unconfirmed = RunListing.byRun(Stream.concat(
                 unconfirmed.stream(), contents.runs().stream().map(run -> run.only(List.of(), run.unconfirmed()))));
         twoHistories |= contents.history().halted() || histories.stream().anyMatch(contents.history()::hasPartedFrom);
-        histories.add(contents.history());
+        // A new disk is of no history yet.
+        if (!contents.history().draws().isEmpty() || !contents.runs().isEmpty()) {
+            histories.add(contents.history());
+        }
+        departures.addAll(contents.departures());
     }
 
     /** Says whether the disks are sure to be of more than one history, as after some were restored from a backup. */
     boolean showTwoHistories() {
         return twoHistories;
+    }
+
+    /**
+     * Lists, by identity, the runs with unconfirmed results that no history can have saved: two that have parted know the same
+     * end, and no disk is of a third.
+     */
+    Set<String> endedInBoth() {
+        Set<String> inDoubt = unconfirmed.stream()
+                .filter(run -> !run.unconfirmed().isEmpty())
+                .map(RunListing::identity)
+                .collect(Collectors.toSet());
+        return runs.stream()
+                .filter(run -> inDoubt.contains(run.identity()) && hasEndedInBoth(run))
+                .map(RunListing::identity)
+                .collect(Collectors.toSet());
     }
 
     /** Lists the blobs that some run names, and for which a disk has a file. */
@@ -73,8 +96,26 @@ public final class Findings {
         return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
     }
 
+    private boolean hasEndedInBoth(RunListing run) {
+        int results = Math.max(
+                run.confirmed().size(),
+                Optional.ofNullable(run.stop()).map(RunListing.Stop::results).orElse(0));
+        List<DiskHistory> ended = histories.stream()
+                .filter(history -> history.ends().getOrDefault(run.identity(), -1) == results)
+                .toList();
+        return ended.stream().anyMatch(one -> ended.stream().anyMatch(one::hasPartedFrom))
+                && histories.stream().allMatch(history -> ended.stream().anyMatch(history::isInLineWith));
+    }
+
     private Stream<RunListing> allStranded() {
-        return Stream.concat(stranded.stream(), twoHistories ? unconfirmed.stream() : Stream.empty());
+        Set<String> ended = twoHistories ? endedInBoth() : Set.of();
+        Set<DiskHistory> all = new HashSet<>(histories);
+        departures.forEach(left -> all.add(left.history()));
+        return Stream.of(
+                        stranded.stream(),
+                        unconfirmed.stream().filter(run -> twoHistories && !ended.contains(run.identity())),
+                        departures.stream().flatMap(left -> left.strandedBy(all).stream()))
+                .flatMap(parts -> parts);
     }
 
     private static FoundRun judge(RunListing run, List<SavedResult> stranded) {

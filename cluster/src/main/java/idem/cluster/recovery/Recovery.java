@@ -157,7 +157,7 @@ public final class Recovery implements AutoCloseable {
         }
         awaitEach(
                 nodes,
-                List.of(new Request.EnterEra(era, twoHistories)),
+                List.of(new Request.EnterEra(era, twoHistories, survivors.endedInBoth())),
                 where -> where.era().equals(era),
                 "enter the new era");
         Leader leader = workingLeader != null ? workingLeader : found(nodes, era);

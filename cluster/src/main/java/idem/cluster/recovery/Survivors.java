@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
  * @param ofTwoHistories see {@link Findings#showTwoHistories}
+ * @param endedInBoth see {@link Findings#endedInBoth}
  */
 public record Survivors(
         Map<Address, Era> eras,
@@ -40,7 +41,8 @@ public record Survivors(
         List<FoundRun> runs,
         long lastRun,
         List<String> unreadable,
-        boolean ofTwoHistories) {
+        boolean ofTwoHistories,
+        Set<String> endedInBoth) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -77,7 +79,14 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(eras, silent, findings.runs(), lastRun, unreadable, findings.showTwoHistories());
+        return new Survivors(
+                eras,
+                silent,
+                findings.runs(),
+                lastRun,
+                unreadable,
+                findings.showTwoHistories(),
+                findings.endedInBoth());
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -127,11 +136,12 @@ public record Survivors(
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
                         .toList(),
-                ofTwoHistories);
+                ofTwoHistories,
+                endedInBoth);
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(eras, silent, nextRuns, lastRun, unreadable, ofTwoHistories);
+        return new Survivors(eras, silent, nextRuns, lastRun, unreadable, ofTwoHistories, endedInBoth);
     }
 
     public List<Address> nodes() {

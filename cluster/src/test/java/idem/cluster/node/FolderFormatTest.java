@@ -31,24 +31,27 @@ class FolderFormatTest {
                 "1 1.mirror 2",
                 "1 1.mirror 2.mirror",
                 "1 1.mirror 2 2.mirror",
-                "1.mirror 2 2.mirror"
+                "1.mirror 2 2.mirror",
+                "2 2.mirror",
+                "2 2.mirror 3",
+                "2.mirror 3 3.mirror"
             })
-    void aFolderOfTheFirstFormatIsTakenOver(String marks) throws IOException {
+    void aFolderOfAnEarlierFormatIsTakenOver(String marks) throws IOException {
         DataFolder.Identity identity = folderMarked(marks);
         assertThat(new DiskReader(root).contents().unreadable()).isEmpty();
 
         try (var data = new DataFolder(root, CONFIG)) {
             assertThat(data.identity()).isEqualTo(identity);
-            assertThat(marks()).containsExactly("format-2", "format-2.mirror");
+            assertThat(marks()).containsExactly("format-3", "format-3.mirror");
         }
     }
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("2 2.mirror 3");
+        folderMarked("3 3.mirror 4");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 3");
-        assertThat(marks()).containsExactly("format-2", "format-2.mirror", "format-3");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 4");
+        assertThat(marks()).containsExactly("format-3", "format-3.mirror", "format-4");
     }
 
     @Test

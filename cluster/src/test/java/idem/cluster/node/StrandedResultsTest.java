@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A result was saved so late that no index heard of it. The voter then goes back to a backup in which the run is running,
@@ -35,6 +37,15 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class StrandedResultsTest {
     private static final byte[] CONTENT = {4};
     private static final SavedResult LAST = new SavedResult("last", new BlobRef(Sha256.of(CONTENT), 1, List.of()));
+
+    private static final int MORE_THAN_A_MARK_LAGS = 30;
+
+    /** How far the holder's mark is ahead of the backup. */
+    enum Lead {
+        NONE,
+        SAME_LEADER,
+        NEW_LEADER
+    }
 
     @TempDir
     Path root;
@@ -88,6 +99,83 @@ class StrandedResultsTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SAME_LEADER", "NEW_LEADER"})
+    void itsDiskStaysIfItReturnsOnlyAfterANewGroupWasMade(Lead lead) throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, lead);
+            cancelAndLoseTheGroup(cluster);
+            recover(cluster, cluster.addresses().getFirst());
+            cluster.start(List.of(holder));
+            cluster.awaitSettled(2);
+
+            cluster.client.drain(holder, true);
+            LeavingDisksTest.awaitObstacle(cluster, holder, "idem cluster recover");
+            recover(cluster, holder);
+            cluster.client.awaitDrained(holder);
+
+            assertKept(cluster, Phase.CANCELLED);
+        }
+    }
+
+    @Test
+    void itIsKeptThoughNoLeaderMetItsDiskAndThatKnowsNoOtherLeader() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, Lead.SAME_LEADER);
+            cancelAndLoseTheGroup(cluster);
+            cluster.start(List.of(holder));
+
+            recover(cluster, holder);
+
+            assertKept(cluster, Phase.CANCELLED);
+        }
+    }
+
+    @Test
+    void aDiskThatReturnsLateAddsNothingToARunThatWasCancelledInTheOnlyHistory() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, false);
+            cancelAndLoseTheGroup(cluster);
+            recover(cluster, cluster.addresses().getFirst());
+            cluster.start(List.of(holder));
+            cluster.awaitSettled(2);
+
+            recover(cluster, holder);
+
+            assertThat(cluster.client.results(1)).hasSize(3);
+            assertThat(cluster.client.status().behind()).isEmpty();
+        }
+    }
+
+    /** The backup has the cancellation only in its log, and a result that was stored but never saved. */
+    @Test
+    void nothingIsAddedToARunThatWasCancelledJustBeforeTheBackup() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address voter = cluster.addresses().getFirst();
+            long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
+            String identity = cluster.client.status().runs().getFirst().identity();
+            cluster.client.cancel(run);
+            awaitTheEndInTheIndex(cluster);
+            Path backup = cluster.backUp(voter);
+            goOnUnderTheSameLeader(cluster);
+            cluster.kill(List.of(voter));
+            Address witness = copyWithoutItsSeat(cluster);
+            cluster.restore(voter, backup);
+            Files.delete(DataFolder.indexIn(cluster.data(voter)));
+            store(cluster, voter, identity);
+            cluster.start(List.of(witness, voter));
+            InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet);
+
+            for (int time = 0; time < 2; time++) {
+                recover(cluster, witness);
+
+                assertThat(cluster.client.results(run)).hasSize(3);
+                assertThat(cluster.client.status().behind()).isEmpty();
+            }
+        }
+    }
+
     /** The same bytes are on the disks if the result was never saved, and the voter has only restarted. */
     @Test
     @OpenBug(name = "last-result-of-a-restored-run-is-left-out", symptom = "the run's results")
@@ -128,36 +216,76 @@ class StrandedResultsTest {
      * @param ahead whether its mark is from after the backup
      */
     private static Address restoreBesideAHolder(InProcessCluster cluster, boolean ahead) throws IOException {
+        return restoreBesideAHolder(cluster, ahead ? Lead.NEW_LEADER : Lead.NONE);
+    }
+
+    private static Address restoreBesideAHolder(InProcessCluster cluster, Lead lead) throws IOException {
         List<Address> founder = cluster.addresses();
         long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
         InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
         String identity = cluster.client.status().runs().getFirst().identity();
-        cluster.kill(founder);
+        if (lead != Lead.SAME_LEADER) {
+            cluster.kill(founder);
+        }
         Path backup = cluster.backUp(founder.getFirst());
-        if (ahead) {
+        if (lead == Lead.SAME_LEADER) {
+            goOnUnderTheSameLeader(cluster);
+            cluster.kill(founder);
+        } else if (lead == Lead.NEW_LEADER) {
             cluster.start(founder);
             InProcessCluster.await(() -> leaderOfTheMark(cluster.data(founder.getFirst())) != leaderOfTheMark(backup));
             cluster.kill(founder);
         }
-        Address holder = cluster.newAddress();
-        Path data = cluster.data(holder);
-        cluster.restore(holder, cluster.data(founder.getFirst()));
-        Files.delete(data.resolve("identity"));
-        Files.delete(data.resolve("identity.mirror"));
-        Folders.delete(DataFolder.controlIn(data));
-        Files.write(LeavingDisksTest.copyOf(LAST, cluster, holder), CONTENT);
-        new ResultIndex(DataFolder.indexIn(data)).label(new ResultLabel(run, identity, LAST.name()), LAST.blob());
+        Address holder = copyWithoutItsSeat(cluster);
+        store(cluster, holder, identity);
         cluster.restore(founder.getFirst(), backup);
         cluster.start(founder);
         cluster.awaitSettled(1);
         return holder;
     }
 
+    /** Returns a new node, whose disk knows all that the founder's does. */
+    private static Address copyWithoutItsSeat(InProcessCluster cluster) throws IOException {
+        Address node = cluster.newAddress();
+        Path data = cluster.data(node);
+        cluster.restore(node, cluster.data(cluster.addresses().getFirst()));
+        Files.delete(data.resolve("identity"));
+        Files.delete(data.resolve("identity.mirror"));
+        Folders.delete(DataFolder.controlIn(data));
+        return node;
+    }
+
+    private static void store(InProcessCluster cluster, Address node, String identity) throws IOException {
+        Files.write(LeavingDisksTest.copyOf(LAST, cluster, node), CONTENT);
+        new ResultIndex(DataFolder.indexIn(cluster.data(node)))
+                .label(new ResultLabel(1, identity, LAST.name()), LAST.blob());
+    }
+
+    /** Returns once the founder's mark is past all that had been committed before. */
+    private static void goOnUnderTheSameLeader(InProcessCluster cluster) {
+        Path data = cluster.data(cluster.addresses().getFirst());
+        long before = markOf(data).version();
+        InProcessCluster.await(() -> cluster.ask(new Request.SkipRuns(1)) instanceof Reply.Done
+                && markOf(data).version() > before + MORE_THAN_A_MARK_LAGS);
+    }
+
+    private static void cancelAndLoseTheGroup(InProcessCluster cluster) throws IOException {
+        List<Address> founder = cluster.addresses().subList(0, 1);
+        cluster.client.cancel(1);
+        awaitTheEndInTheIndex(cluster);
+        cluster.kill(founder);
+        Folders.delete(DataFolder.controlIn(cluster.data(founder.getFirst())));
+        cluster.start(founder);
+    }
+
     private static long leaderOfTheMark(Path data) {
+        return markOf(data).draw();
+    }
+
+    private static Mark markOf(Path data) {
         return MirroredFile.read(data.resolve("mark"))
                 .map(RecordCodec.of(Mark.class)::decode)
-                .orElseThrow()
-                .draw();
+                .orElseThrow();
     }
 
     private static void awaitTheEndInTheIndex(InProcessCluster cluster) {

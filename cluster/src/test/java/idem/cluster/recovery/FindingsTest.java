@@ -2,15 +2,17 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.DiskHistory;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,6 @@ class FindingsTest {
     }
 
     @Test
-    @OpenBug(name = "recovery-adds-results-to-a-cancelled-run", symptom = "the results to add")
     void anEndThatBothHistoriesHaveRulesOutAllOthers() {
         add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
         add(1, Set.of(1L, 3L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
@@ -51,6 +52,11 @@ class FindingsTest {
         assertThat(findings.runs().getFirst().stranded())
                 .as("the results to add")
                 .isEmpty();
+
+        add(3, Set.of(1L, 4L), run("a", null, List.of(), List.of()));
+        assertThat(findings.runs().getFirst().stranded())
+                .as("the results to add, with a third history")
+                .containsExactly(result("late", "2", 2));
     }
 
     @Test
@@ -88,8 +94,13 @@ class FindingsTest {
     }
 
     private void add(int disk, Set<Long> leaders, RunListing run, String... copies) {
-        var history = new DiskContents.History(leaders, false);
-        findings.add(disk, new DiskContents(List.of(run), Set.of(copies), List.of(), 0, List.of(), List.of(), history));
+        Map<String, Integer> ends = run.stop() == null
+                ? Map.of()
+                : Map.of(run.identity(), run.stop().results());
+        var history = new DiskHistory(leaders, false, Lineage.Point.START, Map.of(), ends);
+        findings.add(
+                disk,
+                new DiskContents(List.of(run), Set.of(copies), List.of(), 0, List.of(), List.of(), history, List.of()));
     }
 
     private static RunListing run(
