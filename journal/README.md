@@ -167,7 +167,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
 - [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
-- [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front hands on to a halted object fill the heap.
+- [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.

@@ -9,7 +9,7 @@
 **Fix.** With each credit, a halted object's inbox says from which position nothing will be served. The future of a call from there on is not put in the table, so it lives only while the program holds it.
 A replay's earlier calls get their replies as before. Dropping unused futures at a checkpoint was not built: a late reply could not be told from one that comes before its call is replayed.
 
-Left: a shard that is passed a future which is never filled still keeps an entry for it, whatever the reason that it is never filled.
+Such a future [says so when it is passed on](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md). Left: a shard keeps an entry for one that is never filled for another reason, such as a deadlock.
 
 **Test.** `HaltedReceiverTest`, in one shard and in three, and with a replay.
 

@@ -49,6 +49,9 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether its value is at its home, and is not fetched until an object reads it. */
     boolean dormant;
 
+    /** Whether it is known that its request will never be served, so that nothing need find it by name. */
+    boolean inVain;
+
     /** Whether it has been through a checkpoint of this shard's since its value came. */
     boolean checkpointed;
 

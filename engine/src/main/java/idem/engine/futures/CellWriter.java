@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   FORWARD   callee, method, the index of the future that it waits on
  *   UNSETTLED callee, method
  *   AT_HOME   callee, method; it is filled, with a value that is too large to copy, or that leads to too much
+ *   IN_VAIN   callee, method; the callee has halted, so it will never be filled
  * </pre>
  */
 public final class CellWriter {
@@ -28,6 +29,7 @@ public final class CellWriter {
     static final int FORWARD = 2;
     static final int UNSETTLED = 3;
     static final int AT_HOME = 4;
+    static final int IN_VAIN = 5;
 
     private static final int FEW_CELLS = 8;
     private static final int PARCEL_SPARE_WORDS = 2048;
@@ -187,7 +189,10 @@ public final class CellWriter {
             boolean apart = cuts == null ? cell.forward != null && end.mayBeNamed() : cuts.names(end);
             return !apart ? VALUE : cell.forward != null ? FORWARD : AT_HOME;
         }
-        return cell.forward != null ? FORWARD : cell.large ? kindIfLarge.applyAsInt(cell) : UNSETTLED;
+        if (cell.forward != null) {
+            return FORWARD;
+        }
+        return cell.large ? kindIfLarge.applyAsInt(cell) : cell.inVain ? IN_VAIN : UNSETTLED;
     }
 
     private void writeContent(Cell cell, WordBuffer out) {

@@ -92,8 +92,7 @@ public final class FutureTable {
 
     /** Returns the future of a request that will never be served. No reply will look for it, so the table need not keep it. */
     public Cell callInVain(FutureName name, String callee, String method) {
-        Cell known = cells.get(name);
-        Cell cell = known == null ? new Cell(this, name) : known;
+        Cell cell = inVain(name);
         learnOrigin(cell, callee, method);
         return cell;
     }
@@ -169,6 +168,7 @@ public final class FutureTable {
             read[i] = switch (kinds[i]) {
                 case CellWriter.UNSETTLED -> named(name);
                 case CellWriter.AT_HOME, CellWriter.ATTACHED -> large(name);
+                case CellWriter.IN_VAIN -> inVain(name);
                 default -> toSettle(name);
             };
             read[i].escaped = true;
@@ -464,6 +464,14 @@ public final class FutureTable {
             cells.put(name, cell);
         }
         cell.large |= !cell.isSettled();
+        return cell;
+    }
+
+    /** Returns a cell for a future that will never be filled. It adds none to the table, and takes none out. */
+    private Cell inVain(FutureName name) {
+        Cell known = cells.get(name);
+        Cell cell = known == null ? new Cell(this, name) : known;
+        cell.inVain = true;
         return cell;
     }
 
