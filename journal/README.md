@@ -288,6 +288,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-takes-the-last-live-founder](bug-remove-takes-the-last-live-founder.md): `cluster remove` took the last founder that was up.
 - [remove-trusts-a-rotten-copy](bug-remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-node-keeps-its-seat](bug-removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
+- [repair-runs-a-node-out-of-memory](bug-repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
@@ -351,6 +352,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [unreadable-copy-counts-as-sound](bug-unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
 - [unreadable-index-lets-results-be-collected](bug-unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.
 - [unreadable-input-link-dropped](bug-unreadable-input-link-dropped.md): An input that was a broken link was left out.
+- [unwritable-disk-shown-as-ok](bug-unwritable-disk-shown-as-ok.md): A node that could store nothing was shown as `ok`.
 - [unwritten-output-is-done](bug-unwritten-output-is-done.md): A command that could not write its answer exited with 0.
 - [up-in-a-clients-folder-founds-again](bug-up-in-a-clients-folder-founds-again.md): `cluster up` on a client's copy of the folder began a second history.
 - [up-kills-a-drained-node](bug-up-kills-a-drained-node.md): A drained voter that was restarted got no seat.

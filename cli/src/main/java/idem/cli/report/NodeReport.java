@@ -53,6 +53,9 @@ record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collect
         if (hasFullDisk()) {
             return "disk full";
         }
+        if (hasFailingDisk()) {
+            return "disk fails";
+        }
         if (vitals.diskFreeBytes() < LITTLE_DISK_BYTES) {
             return "low on disk";
         }
@@ -64,6 +67,11 @@ record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collect
 
     boolean hasFullDisk() {
         return vitals != null && BlobStore.isFull(vitals.diskFreeBytes());
+    }
+
+    /** With little room, what it could not store may only have been too large. */
+    boolean hasFailingDisk() {
+        return vitals != null && vitals.diskUnwritable() && vitals.diskFreeBytes() >= LITTLE_DISK_BYTES;
     }
 
     Json json() {

@@ -38,6 +38,11 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
             lines.add("! " + full + " of " + nodes.size()
                     + " disks are full; while too few have room, runs wait and new ones are refused");
         }
+        long failing = nodes.stream().filter(NodeReport::hasFailingDisk).count();
+        if (failing > 0) {
+            lines.add("! " + failing + " of " + nodes.size()
+                    + " disks fail to store, so results may be short of copies; see those nodes' logs");
+        }
         inspection.shortage().ifPresent(why -> lines.add("! a run is waiting: " + Table.printable(why)));
         lines.addAll(NodeReport.table(nodes).lines(MOST_NODES_LISTED));
         List<RunStatus> stopped =

@@ -109,6 +109,12 @@ public final class ClusterMember implements AutoCloseable {
         return now == null ? control.caughtUp() : CompletableFuture.allOf(control.caughtUp(), now.overdueWrites());
     }
 
+    /** See {@link BlobStore#isUnwritable()}. */
+    boolean hasUnwritableDisk() {
+        BlobStore now = store;
+        return now != null && now.isUnwritable();
+    }
+
     Seats seats() {
         return control.seats();
     }

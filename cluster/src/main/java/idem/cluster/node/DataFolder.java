@@ -10,6 +10,7 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Departure;
 import idem.cluster.protocol.DiskHistory;
 import idem.cluster.protocol.Mark;
+import idem.cluster.store.BlobFolder;
 import idem.cluster.store.LastingFiles;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
@@ -66,6 +67,7 @@ final class DataFolder implements AutoCloseable {
 
     private final Path root;
     private final FileChannel lock;
+    private volatile boolean blobsOpened;
     private volatile Identity identity;
 
     DataFolder(Path root, ClusterConfig config) throws IOException {
@@ -124,15 +126,22 @@ final class DataFolder implements AutoCloseable {
         return root.resolve("probe");
     }
 
-    /** Says whether the folder has been emptied, moved or unmounted under the node. It may block. */
+    /** Says whether the folder, or its place for blobs, has been emptied, moved or unmounted under the node. It may block. */
     boolean hasVanished() {
         return Stream.of("identity", "identity.mirror", "lock")
-                .map(root::resolve)
-                .allMatch(Files::notExists);
+                        .map(root::resolve)
+                        .allMatch(Files::notExists)
+                || (blobsOpened && BlobFolder.lacksAPart(blobs()));
     }
 
     Path blobs() {
         return blobsIn(root);
+    }
+
+    BlobFolder openBlobs() throws IOException {
+        var opened = new BlobFolder(blobs(), System::nanoTime);
+        blobsOpened = true;
+        return opened;
     }
 
     ResultIndex openIndex() throws IOException {

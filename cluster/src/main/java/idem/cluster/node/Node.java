@@ -14,7 +14,6 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.protocol.Vitals;
-import idem.cluster.store.BlobFolder;
 import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
@@ -214,7 +213,7 @@ public final class Node implements AutoCloseable {
 
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
-                Vitals.measure(settings.data(), transport),
+                Vitals.measure(settings.data(), member.hasUnwritableDisk(), transport),
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
                 member.shortage().orElse(""));
     }
@@ -318,7 +317,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public Volume openVolume() throws IOException {
-            return new BlobFolder(data.blobs(), System::nanoTime);
+            return data.openBlobs();
         }
 
         /** One at a time, since each may need much memory. */

@@ -85,8 +85,8 @@ final class Watchdog implements AutoCloseable {
                 if (!thrashing.tick()) {
                     breakdown
                             .get()
-                            .or(() ->
-                                    Optional.of("its data folder has vanished").filter(_ -> vanished))
+                            .or(() -> Optional.of("its data folder has vanished, or a part of it")
+                                    .filter(_ -> vanished))
                             .ifPresent(why -> restart(Restart.lastWords(why), 0));
                     watchDisk();
                 } else if (thrashing.hasLasted()) {

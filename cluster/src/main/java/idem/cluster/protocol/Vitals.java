@@ -17,11 +17,12 @@ public record Vitals(
         long heapUsedBytes,
         long heapMaxBytes,
         long diskFreeBytes,
+        boolean diskUnwritable,
         long sentBytes,
         long receivedBytes) {
 
     /** Measures this process. It blocks for as long as the file system does. */
-    public static Vitals measure(Path data, Transport transport) {
+    public static Vitals measure(Path data, boolean diskUnwritable, Transport transport) {
         Runtime runtime = Runtime.getRuntime();
         Map<String, Long> traffic = transport.counters();
         return new Vitals(
@@ -32,6 +33,7 @@ public record Vitals(
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
                 data.toFile().getUsableSpace(),
+                diskUnwritable,
                 traffic.getOrDefault("net.bytesSent", 0L),
                 traffic.getOrDefault("net.bytesReceived", 0L));
     }

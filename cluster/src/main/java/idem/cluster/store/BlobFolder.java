@@ -46,6 +46,7 @@ public final class BlobFolder implements Volume {
     private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10}))?");
 
     static final String COPIES = "copies";
+    private static final String UPLOADS = "uploads";
 
     /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
@@ -83,7 +84,7 @@ public final class BlobFolder implements Volume {
 
     public BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
         this.nanoClock = nanoClock;
-        Path uploads = Files.createDirectories(folder.resolve("uploads"));
+        Path uploads = Files.createDirectories(folder.resolve(UPLOADS));
         io.allowCoreThreadTimeOut(true);
         drafts = new Drafts(uploads, nanoClock);
         copies = Files.createDirectories(folder.resolve(COPIES));
@@ -104,6 +105,11 @@ public final class BlobFolder implements Volume {
                                         Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)))));
             }
         }
+    }
+
+    /** Says whether a folder that was opened has lost a part that only opening it again makes. */
+    public static boolean lacksAPart(Path folder) {
+        return Stream.of(UPLOADS, COPIES).map(folder::resolve).anyMatch(Files::notExists);
     }
 
     @Override

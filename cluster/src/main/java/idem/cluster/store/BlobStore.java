@@ -88,6 +88,11 @@ public final class BlobStore implements AutoCloseable {
         return shortages.values().stream().findAny();
     }
 
+    /** Says whether this disk has lately failed to store a blob, and has stored none since. */
+    public boolean isUnwritable() {
+        return service.isUnwritable();
+    }
+
     /** Completes once the writes to this disk have ended that are taking too long by now. */
     public CompletableFuture<?> overdueWrites() {
         return service.overdueWrites();

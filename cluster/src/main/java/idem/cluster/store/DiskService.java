@@ -14,12 +14,19 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Answers requests for this node's disk.  */
 final class DiskService implements RequestHandler {
 
     /** A repair that waited longer for its turn would have too little of its time left. The leader asks again. */
     private static final Duration REPAIR_PATIENCE = Timeouts.ANSWER;
+
+    /** A repair has its whole blob in the heap, so a larger one goes alone. */
+    private static final int REPAIRS_IN_HEAP_BYTES = 16 << 20;
+
+    /** A disk that is sent nothing more can't show that it has mended, so an older failure is not held against it. */
+    private static final Duration REFUSAL_COUNTS = Duration.ofMinutes(1);
 
     static final int COPIES_PER_PAGE = 10_000;
 
@@ -36,7 +43,10 @@ final class DiskService implements RequestHandler {
     private final Spread spread;
     private final Operations operations;
     private final Writes writes;
+    private final Turns heapForRepairs = new Turns(REPAIRS_IN_HEAP_BYTES);
     private final DistinctLog log = new DistinctLog();
+    /** When it last failed to store a blob, unless it has stored one since. */
+    private volatile @Nullable Long refusedNs;
 
     DiskService(int id, Volume volume, ResultNames names, Disks disks, Spread spread, Operations operations) {
         this.id = id;
@@ -63,6 +73,11 @@ final class DiskService implements RequestHandler {
     /** See {@link Writes#overdue}. */
     CompletableFuture<?> overdueWrites() {
         return writes.overdue();
+    }
+
+    boolean isUnwritable() {
+        Long sinceNs = refusedNs;
+        return sinceNs != null && disks.loop().nanoTime() - sinceNs < REFUSAL_COUNTS.toNanos();
     }
 
     void retainCheckpoints(long run, Retention retention) {
@@ -97,7 +112,7 @@ final class DiskService implements RequestHandler {
 
     /** A result's name is synced beside its bytes, and not after them, so that it is saved no later. */
     private CompletableFuture<BlobAnswer> write(BlobRequest.Write write) {
-        CompletableFuture<BlobAnswer> written = change(() -> timed(write.size(), () -> volume.write(write)));
+        CompletableFuture<BlobAnswer> written = change(() -> store(write));
         ResultLabel label = write.label();
         return label == null
                 ? written
@@ -106,28 +121,35 @@ final class DiskService implements RequestHandler {
     }
 
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
-        CompletableFuture<byte[]> fetched = operations.start(get -> fetchInTurn(get, blob));
+        var ended = new CompletableFuture<Void>();
+        CompletableFuture<byte[]> fetched = operations.start(get -> fetchInTurn(get, blob, ended));
         return disks.loop()
                 .limit(fetched, Repairer.timeToCopy(blob))
                 .thenCompose(bytes -> change(() -> {
                     Content content = new Content(new Shelf.Lasting(), blob.sha256(), bytes, null);
                     for (BlobRequest.Write write :
                             content.writes(disks.loop().random().nextLong())) {
-                        timed(write.size(), () -> volume.write(write));
+                        store(write);
                     }
-                }));
+                }))
+                .whenComplete((_, _) -> ended.complete(null));
     }
 
-    private void fetchInTurn(Operation<byte[]> get, BlobRef blob) {
-        Turns.Turn turn = disks.window().beginRepair(blob.size());
-        get.atEnd(turn::end);
+    /** The blob keeps its room in the heap until the whole repair has ended. */
+    private void fetchInTurn(Operation<byte[]> get, BlobRef blob, CompletableFuture<Void> ended) {
+        Turns.Turn room = heapForRepairs.take(Math.min(blob.size(), REPAIRS_IN_HEAP_BYTES));
+        var _ = ended.thenRunAsync(room::end, disks.loop());
         Loop.Timer patience = get.after(
                 REPAIR_PATIENCE,
                 () -> get.result.completeExceptionally(
                         new TimeoutException("disk " + id + " is busy with other repairs")));
-        get.when(turn.granted, _ -> {
-            patience.cancel();
-            Get.start(get, disks, blob);
+        get.when(room.granted, _ -> {
+            Turns.Turn turn = disks.window().beginRepair(blob.size());
+            get.atEnd(turn::end);
+            get.when(turn.granted, _ -> {
+                patience.cancel();
+                Get.start(get, disks, blob);
+            });
         });
     }
 
@@ -149,6 +171,18 @@ final class DiskService implements RequestHandler {
             if (!names.names(orphan.sha256())) {
                 volume.dropUnlessRewritten(orphan);
             }
+        }
+    }
+
+    private void store(BlobRequest.Write piece) throws IOException {
+        try {
+            timed(piece.size(), () -> volume.write(piece));
+        } catch (IOException e) {
+            refusedNs = disks.loop().nanoTime();
+            throw e;
+        }
+        if (piece.offset() + piece.piece().length == piece.size()) {
+            refusedNs = null;
         }
     }
 

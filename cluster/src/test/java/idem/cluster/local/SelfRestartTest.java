@@ -27,7 +27,8 @@ class SelfRestartTest {
 
     enum Loss {
         HEAP,
-        SEATS_LOCK
+        SEATS_LOCK,
+        FOLDER_OF_UPLOADS
     }
 
     public static final class Afflicted {
@@ -42,6 +43,8 @@ class SelfRestartTest {
                         Files.delete(listening);
                         Thread.ofPlatform().start(() -> eatTheHeapOnce(listening));
                     }
+                    case FOLDER_OF_UPLOADS ->
+                        deleteOnceOpened(NodeFiles.of(cluster, 0).data().resolve("blobs/uploads"));
                     case SEATS_LOCK -> lockTheSeat(NodeFiles.of(cluster, 0).data());
                 }
             }
@@ -59,6 +62,16 @@ class SelfRestartTest {
                     // It tries again, as a thread does whose every allocation just succeeds.
                 }
             }
+        }
+
+        /** The folder can't be deleted until the node has opened it, and cleared it out. */
+        private static void deleteOnceOpened(Path uploads) throws IOException {
+            Files.createFile(Files.createDirectories(uploads).resolve("abandoned"));
+            Thread.ofPlatform().start(() -> {
+                while (!uploads.toFile().delete()) {
+                    Thread.yield();
+                }
+            });
         }
 
         private static void lockTheSeat(Path data) throws IOException {

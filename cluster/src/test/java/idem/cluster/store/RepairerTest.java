@@ -10,7 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -120,6 +125,49 @@ class RepairerTest {
             try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
                 eventually(() -> shelves.disksWith(last).contains(1));
                 assertThat(copies.get()).isLessThan(shelves.named.size() / 2);
+            }
+        }
+    }
+
+    @Test
+    void aNodeHasOneLargeRepairInItsHeapAtATime() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(2))) {
+            Map<String, byte[]> blobs = new HashMap<>();
+            for (int size = 12_000_000; size < 12_000_004; size++) {
+                String sha256 = Sha256.of(bytes(size));
+                blobs.put(sha256, bytes(size));
+                shelves.named.put(sha256, new BlobRef(sha256, size, List.of(0)));
+            }
+            Set<BlobRequest.Read> reads = Collections.synchronizedSet(new LinkedHashSet<>());
+            shelves.serveAndTell(0, blobs, reads::add);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> shelves.named.values().stream()
+                        .allMatch(blob -> blob.holders().contains(1)));
+            }
+
+            List<String> order =
+                    List.copyOf(reads).stream().map(BlobRequest.Read::sha256).toList();
+            assertThat(order).isSortedAccordingTo(Comparator.comparing(order::indexOf));
+        }
+    }
+
+    @Test
+    void aDiskSaysThatItCanStoreNothingUntilItHasStoredSomething() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(2))) {
+            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            assertThat(shelves.store(1).isUnwritable()).isFalse();
+            Files.delete(shelves.copiesOn(1, result).getFirst());
+            Path copies = shelves.folderOf(1).resolve("copies");
+            shelves.named.put(result.sha256(), new BlobRef(result.sha256(), result.size(), List.of(0)));
+            shelves.stop(1);
+            shelves.start(1);
+            Files.delete(copies);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> shelves.store(1).isUnwritable());
+
+                Files.createDirectory(copies);
+                eventually(() -> !shelves.store(1).isUnwritable());
+                assertThat(shelves.disksWith(result)).contains(1);
             }
         }
     }

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -128,6 +129,18 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
             copies.incrementAndGet();
             return new CompletableFuture<byte[]>()
                     .completeOnTimeout(Disks.ANSWERS.encode(answer), delay.toMillis(), TimeUnit.MILLISECONDS);
+        });
+    }
+
+    /** Makes a disk serve these blobs from memory, and tell of each piece that it is asked for. It answers nothing else. */
+    void serveAndTell(int id, Map<String, byte[]> blobs, Consumer<BlobRequest.Read> told) {
+        transports.get(id).onRequest(Service.BLOBS, (_, body) -> {
+            if (!(Disks.REQUESTS.decode(body).request() instanceof BlobRequest.Read read)) {
+                return CompletableFuture.failedFuture(new IOException("no answer"));
+            }
+            told.accept(read);
+            byte[] piece = Content.pieceAt(blobs.get(read.sha256()), read.offset());
+            return CompletableFuture.completedFuture(Disks.ANSWERS.encode(new BlobAnswer.Piece(piece)));
         });
     }
 
