@@ -121,6 +121,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-pause-fails-runs-that-share-a-node](bug-a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](bug-absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
+- [backup-copied-over-a-folder](bug-backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [callback-ignores-credit](bug-callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](bug-calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.

@@ -16,6 +16,7 @@ import idem.cluster.protocol.View;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.Locale;
@@ -90,6 +91,11 @@ final class Registrar {
     CompletableFuture<Reply> join(Request.Join join) {
         Roster roster = term.ledger().roster();
         if (join.history() != 0 && join.history() != roster.history()) {
+            // A later era is founded only once, so this is a backup that was copied over a folder which had entered it.
+            if (!calls.era().equals(Era.FIRST)
+                    && calls.era().equals(term.ledger().era())) {
+                return term.read().thenApply(_ -> new Reply.Superseded());
+            }
             return term.read()
                     .thenApply(
                             _ -> new Reply.Refused(

@@ -14,11 +14,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -69,13 +67,13 @@ public record SeatArchive(
     private static SeatArchive read(Path seat, Mark mark) {
         List<Path> files = SeatFolders.contents(seat);
         Replay replay = new Replay(mark);
-        for (Map.Entry<Long, Path> file : numbered(files, SNAPSHOT).reversed().entrySet()) {
-            if (replay.startFrom(file.getValue(), file.getKey())) {
+        for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
+            if (replay.startFrom(snapshot.file(), snapshot.index())) {
                 break;
             }
         }
         Ledger snapshot = replay.ledger;
-        numbered(files, SEGMENT).values().forEach(replay::follow);
+        numbered(files, SEGMENT).forEach(segment -> replay.follow(segment.file()));
         return new SeatArchive(
                 RunListing.byRun(Stream.of(
                                 snapshot.runs().stream().map(RunRecord::listing),
@@ -109,16 +107,20 @@ public record SeatArchive(
                 number, run.identity(), listing.origin(), stop, listing.confirmed(), listing.unconfirmed());
     }
 
-    private static SortedMap<Long, Path> numbered(List<Path> files, Pattern pattern) {
-        SortedMap<Long, Path> found = new TreeMap<>();
+    /** A backup that was copied over the folder may have brought back an open segment, whose closed one comes first. */
+    private static List<Numbered> numbered(List<Path> files, Pattern pattern) {
+        List<Numbered> found = new ArrayList<>();
         for (Path file : files) {
             Matcher name = pattern.matcher(file.toFile().getName());
             if (name.matches()) {
-                found.put(Long.parseLong(name.group(1)), file);
+                found.add(new Numbered(Long.parseLong(name.group(1)), file));
             }
         }
+        found.sort(Comparator.comparingLong(Numbered::index).thenComparing(Numbered::file));
         return found;
     }
+
+    private record Numbered(long index, Path file) {}
 
     private static final class Replay {
         private final List<String> unreadable = new ArrayList<>();

@@ -407,6 +407,9 @@ final class Voter implements Replica {
         if (start > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
             throw new IOException("its log starts at entry " + start + ", and no readable snapshot leads up to that");
         }
+        if (snapshot != null && positionOf(lastEntry()).index() < snapshot.getIndex()) {
+            throw new IOException("its log ends before its snapshot, as when a backup is copied over a newer folder");
+        }
         if (snapshot != null && seating().all().isEmpty()) {
             throw new IOException("it has a snapshot, but no record of who the voters are");
         }
