@@ -8,7 +8,7 @@ By reading, an unconfirmed copy that can't be read did the same, and no garbage 
 **Cause.** Any live disk that was ahead stopped both, since other disks may have copies of its results that they can't name.
 
 **Fix.** An unconfirmed result is labelled on each disk that stored it, and no disk deletes what its index names. So it now holds up only those disks (`Extent.surelyExceeds`). They still wait, since either hash may be the one
-that was saved, and the message names the way out, which keeps the folder. Two *confirmed* hashes for one name still hold up every drain. That takes a faulty machine and two histories, and both results were saved.
+that was saved, and the message names the way out, which keeps the folder. Two *confirmed* hashes for one name were [dealt with later](bug-two-confirmed-hashes-hold-up-every-drain.md).
 
 **Test.** `LeavingDisksTest.aDisputedResultHoldsUpNoDiskButItsOwn`, which fails without the fix. Collection asks the same question, and has no test of its own.
 

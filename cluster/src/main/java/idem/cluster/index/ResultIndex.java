@@ -43,6 +43,9 @@ public final class ResultIndex implements ResultNames {
     /** Stands for both positions in a record of results that are {@linkplain #strand stranded}. No run is ever at it. */
     private static final IndexUpdate.Position STRANDED = new IndexUpdate.Position(-1, 0, false);
 
+    /** Likewise, for results that are {@linkplain #dispute disputed}. */
+    private static final IndexUpdate.Position DISPUTED = new IndexUpdate.Position(-2, 0, false);
+
     private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
@@ -80,6 +83,15 @@ public final class ResultIndex implements ResultNames {
             if (stop != null && stop.isConfirmed()) {
                 resultsAtStop =
                         resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
+            }
+        }
+
+        /** Of a name's hashes, one that has a copy here is kept. */
+        synchronized void dispute(List<SavedResult> disputed, Predicate<String> hasCopy) {
+            for (SavedResult result : disputed) {
+                results.remove(result.name());
+                strandedHashes.merge(
+                        result.name(), result.blob().sha256(), (one, other) -> hasCopy.test(one) ? one : other);
             }
         }
 
@@ -209,6 +221,14 @@ public final class ResultIndex implements ResultNames {
                 .toList());
     }
 
+    /**
+     * Notes durably that a recovery has left some results out. The disk no longer counts their names as confirmed, which would
+     * keep it ahead of the ledger for good. It keeps its copies, and is ahead only if it has one.
+     */
+    public void dispute(List<RunListing> runs) throws IOException {
+        add(runs.stream().map(run -> new IndexUpdate(run, DISPUTED, DISPUTED)).toList());
+    }
+
     /** Returns the highest number that a run is known to have had, or that a recovery is known to have skipped. */
     public long lastRun() {
         return lastRun.get();
@@ -285,7 +305,12 @@ public final class ResultIndex implements ResultNames {
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
-            knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge()).add(listing, isStranded(update));
+            Knowledge run = knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge());
+            if (update.from().equals(DISPUTED)) {
+                run.dispute(listing.unconfirmed(), hasCopy);
+            } else {
+                run.add(listing, isStranded(update));
+            }
         }
     }
 

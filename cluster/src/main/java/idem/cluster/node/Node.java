@@ -354,6 +354,11 @@ public final class Node implements AutoCloseable {
                             .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
+                case Request.Dispute dispute ->
+                    transport.loop().offload(() -> {
+                        index.dispute(dispute.runs());
+                        return new Reply.Done();
+                    });
                 case Request.PastHistories _ ->
                     CompletableFuture.completedFuture(new Reply.PastHistories(histories.pastHistories()));
                 case Request.EnterEra enter -> {

@@ -94,6 +94,9 @@ public sealed interface Request {
     /** Asks a node which of some lasting blobs its disk has, with the right bytes. */
     record ReadBack(List<String> hashes) implements ForMachine {}
 
+    /** Tells a node of results that a recovery has left out, since the disks give their names more than one hash. */
+    record Dispute(List<RunListing> runs) implements ForMachine {}
+
     /** Asks a node what it noted of the histories that its disk has left. */
     record PastHistories() implements ForMachine {}
 

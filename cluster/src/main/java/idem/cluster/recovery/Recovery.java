@@ -180,6 +180,7 @@ public final class Recovery implements AutoCloseable {
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing());
             saveStranded(nodes, run);
+            announceDisputed(nodes, found.nodes(), run);
         }
         commit(nodes, new Request.EndRecovery());
         List<FoundRun> kept = new ArrayList<>();
@@ -246,6 +247,17 @@ public final class Recovery implements AutoCloseable {
             if (!lacking.isEmpty()) {
                 restore(nodes, run.listing().only(lacking, List.of()));
             }
+        }
+    }
+
+    /** A disk that misses this stays ahead, and so asks for another recovery. */
+    private void announceDisputed(List<Address> nodes, List<Address> disks, FoundRun run)
+            throws IOException, InterruptedException {
+        if (!run.disputed().isEmpty()) {
+            List<SavedResult> leftOut =
+                    run.keptAs(listing(nodes, run.listing().identity())).disputed();
+            var dispute = new Request.Dispute(List.of(run.listing().only(List.of(), leftOut)));
+            disks.stream().map(node -> send(node, dispute)).toList().forEach(CompletableFuture::join);
         }
     }
 

@@ -21,6 +21,7 @@ import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -194,6 +195,31 @@ class LeavingDisksTest {
 
             cluster.client.drain(bystander, true);
             cluster.client.awaitDrained(bystander);
+
+            cluster.client.drain(holder, true);
+            awaitObstacle(cluster, holder, "--lost");
+        }
+    }
+
+    @Test
+    void twoConfirmedHashesForOneNameHoldUpOnlyTheDisksThatHaveACopy() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var end = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
+            var other = new SavedResult(ONLY.name(), new BlobRef(Sha256.of(new byte[0]), 0, List.of()));
+            Address holder =
+                    diskWithTheOnlyCopy(cluster, new RunListing(1, "torn", null, end, List.of(ONLY), List.of()));
+            Address bystander =
+                    diskWithTheOnlyCopy(cluster, new RunListing(1, "torn", null, end, List.of(other), List.of()));
+            Files.delete(copyOf(ONLY, cluster, bystander));
+            cluster.start(List.of(holder, bystander));
+            cluster.awaitSettled(3);
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                assertThat(recovery.carryOut(0).kept().runs().getFirst().disputed())
+                        .hasSize(2);
+            }
+
+            cluster.client.drain(bystander, true);
+            InProcessCluster.await(() -> cluster.ask(new Request.Drained(bystander)) instanceof Reply.Done);
 
             cluster.client.drain(holder, true);
             awaitObstacle(cluster, holder, "--lost");
