@@ -285,6 +285,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-takes-the-last-live-founder](bug-remove-takes-the-last-live-founder.md): `cluster remove` took the last founder that was up.
 - [remove-trusts-a-rotten-copy](bug-remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-node-keeps-its-seat](bug-removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
+- [renumbered-run-is-called-lost](bug-renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
 - [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
@@ -330,6 +331,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [strangers-use-up-the-descriptors](bug-strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
 - [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream were never held back.
 - [stream-of-large-values-is-never-forgotten](bug-stream-of-large-values-is-never-forgotten.md): A stream or history of large values was forgotten at one value a commit.
+- [submitted-file-is-not-synced](bug-submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](bug-successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.

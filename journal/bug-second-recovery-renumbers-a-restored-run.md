@@ -6,7 +6,7 @@
 
 **Cause.** A number in a log counted only if its run had begun, and a run that a recovery restores never does.
 
-**Fix.** It also counts if the log goes on to the end of a recovery, which comes only after its runs have been committed. Commands still don't name the new number of a run that has been given one.
+**Fix.** It also counts if the log goes on to the end of a recovery, which comes only after its runs have been committed. Commands [name the new number](bug-renumbered-run-is-called-lost.md) of a run that has been given one.
 
 **Test.** `TrueRecoveryTest.aLogAloneKnowsTheNumberOfARunThatARecoveryRestored`, which fails without the fix.
 

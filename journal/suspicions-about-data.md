@@ -11,7 +11,8 @@ An independent review listed what it had seen once, or suspected by reading. The
 | After a recovery with one survivor, results are saved on one disk. | That is the rule for a cluster of one, and the report gives the number of voters. Repair makes the other copies as nodes join. |
 | A submission that is sent again across a recovery names holders by old numbers. | `Custody` counts only disks that say that they have the blob, so it is not accepted on the strength of a wrong number. |
 | Repair is quadratic in the number of results. | True, and [left](bug-repair-stops-on-a-large-disk.md). It costs time. |
-| `submitted` is not synced. | True, and left. It is a second witness for after a restore, so a client's power cut matters only together with one. Numbers may then be given again, as the manual says of a folder that goes back. |
+| `submitted` is not synced. | True, and [fixed](bug-submitted-file-is-not-synced.md) since. |
 | A successor at a removed node's address loses its seat at a mere drain. | True within one term. No seat goes without a majority that serves, and no data is touched. |
 | On a file system that ignores case, two results become one file. | A result is written over nothing, so the second fails with an error. |
 | `results --data` printed a stack trace when a segment was deleted under it. | `SeatArchive` now catches that, and the command warns that it could not read all. |
+| `Shelter.rivalry` may lose a result, or give a wrong one. | It only decides whether a run that has filled a node is dealt out again, waits or fails. The host has stopped all its shards by then, a deal restores them as any recovery does, and a run that fails keeps what it saved. |

@@ -59,6 +59,15 @@ final class RunOption {
                 .filter(run -> matches(run.id(), run.identity()))
                 .map(RunStatus::identity)
                 .toList();
+        Optional<RunStatus> renumbered = cluster.runs().stream()
+                .filter(run -> theirs.isEmpty() && ours.contains(run.identity()))
+                .findFirst();
+        if (renumbered.isPresent()) {
+            throw CommandException.badUsage("a recovery has renumbered run " + name + " ("
+                    + renumbered.get().identity() + "), which is now run "
+                    + renumbered.get().id()
+                    + "; name it by that number, or by its identity");
+        }
         if (!theirs.containsAll(ours)) {
             throw CommandException.badUsage(
                     theirs.isEmpty()

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.ClusterStatus;
@@ -38,11 +39,15 @@ final class SubmissionLog {
     private final List<Submission> earlier = new ArrayList<>();
     private final Set<Submission> struckOut = new HashSet<>();
 
+    /** Whether a full disk or a power cut has left the last line without its end. */
+    private final boolean torn;
+
     /** Reads the log. That must come before asking the cluster, or a run submitted in between would seem forgotten. */
     SubmissionLog(Path clusterFolder) throws IOException {
         file = clusterFolder.resolve("submitted");
-        for (String line :
-                Files.isReadable(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.<String>of()) {
+        String text = Files.isReadable(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+        torn = !text.isEmpty() && !text.endsWith("\n");
+        for (String line : text.lines().toList()) {
             Matcher fields = LINE.matcher(line);
             if (fields.matches()) {
                 Submission run = new Submission(Long.parseLong(fields.group(2)), fields.group(3));
@@ -100,7 +105,10 @@ final class SubmissionLog {
     void add(Submission run, PrintWriter err) {
         if (Files.isWritable(Files.exists(file) ? file : file.resolveSibling("."))) {
             try {
-                Files.writeString(file, run + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                Files.writeString(
+                        file, (torn ? "\n" : "") + run + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                SealedFile.sync(file);
+                SealedFile.sync(file.resolveSibling("."));
             } catch (IOException e) {
                 err.println("warning: can't note the run in " + file + " (" + FileTrouble.reason(e) + ")");
             }
