@@ -251,7 +251,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
 - [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
-- [pair-with-a-broken-link-waits](bug-pair-with-a-broken-link-waits.md): One broken link stops three nodes, if it breaks while the third restarts.
+- [pair-with-a-broken-link-waits](bug-pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.

@@ -1,14 +1,19 @@
-# One broken link stops three nodes, if it breaks while the third restarts
-
-**This has not been mended.** Nothing is lost, but the cluster has no leader until the link is whole.
+# One broken link stopped three nodes, if it broke while the third restarted
 
 **Found by** [random schedules with wider faults](ten-thousand-schedules.md), in the simulator.
 
 **How it showed.** One of three voters was killed, and the other two became a pair 0.1 s later. The link between those two then broke for good. The third came back at once and reached
 both, but had no seat. Each log said to start the node at the other end, which was running.
 
-**Cause.** Raft's calls go only directly, and only a leader can give out a seat. A group drops a dead voter at once so that [another may restart](bug-one-dead-one-restarted-stops-cluster.md).
+**Cause.** Raft's calls went only directly, and only a leader can give out a seat. A group drops a dead voter at once so that [another may restart](bug-one-dead-one-restarted-stops-cluster.md).
 
-**What was tried.** Nothing. By reasoning, a fix is possible: Raft's calls would have to take a detour, as a survey does.
+**Fix.** One of a pair that has had no leader for 3 s greets the other (`PairLink`). If that fails, it tries again through the first voters, and through the last four nodes that asked it for the leader.
+Its Raft calls and surveys then go through the first that succeeds, until the link is whole or the pair has become three. The same holds in a change from or to a pair.
 
-**Test.** `BrokenLinkTest`, which is expected to fail.
+**Why that is safe.** No rule of voting, reopening or leading changes, so the model has nothing new to check: in it any step reaches any set of nodes already. The third node passes on bytes, and is never counted.
+It can lose a call, or hold it up while it is paused. A late request meets the same fence and terms as one from a paused sender, and a late answer finds that its call has timed out. Both hops are within one era.
+An offer of a seat takes no detour, since one that came very late could make a seat twice.
+
+**Test.** `BrokenLinkTest` in the simulator, and `PairLinkTest` on Ratis. In 160 more schedules the link broke one way or both, either end restarted or not, and the third node came back whole or empty. Each committed within 10 s of its return.
+
+**Cost.** One new kind of request. A pair without a leader sends a few more greetings a second. A third node that never joined, and knows only the voter with the shorter log, is of no help.

@@ -67,6 +67,7 @@ public final class Seats implements AutoCloseable {
     private final Reopening reopening;
     private final Stalemate stalemate;
     private final Impasses impasses;
+    private final PairLink pairLink;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -88,6 +89,7 @@ public final class Seats implements AutoCloseable {
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
         impasses = new Impasses(calls, loop, disk.io());
+        pairLink = new PairLink(address, firstVoters, calls, loop);
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldSeat(id)));
     }
@@ -280,7 +282,12 @@ public final class Seats implements AutoCloseable {
             seat.reopen();
             surveyIfNeeded(seat.needsFloor());
         }
+        reviewPairLink();
         disk.keepRoom();
+    }
+
+    private void reviewPairLink() {
+        pairLink.review(voters().map(Replica::seating).toList(), isLeaderlessFor(PATIENCE));
     }
 
     private boolean isLeaderlessFor(Duration time) {
@@ -371,6 +378,7 @@ public final class Seats implements AutoCloseable {
         disk.delete(retired.id());
         lease.forget(retired.id());
         held.remove(retired.id());
+        reviewPairLink();
         if (held.isEmpty()) {
             disk.giveUpRoom();
         }

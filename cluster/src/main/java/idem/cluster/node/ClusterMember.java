@@ -152,6 +152,7 @@ public final class ClusterMember implements AutoCloseable {
             case Request.WhyNoLeader _ ->
                 now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
+            case Request.PassOn call -> calls.passOn(call);
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);

@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
+import idem.cluster.transport.GoBetweens;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
@@ -26,6 +27,26 @@ public final class Calls {
 
     /** Sends a request once. The future may complete on a network thread. */
     public CompletableFuture<Reply> send(Address to, Request request, Duration timeout) {
+        // A seat must be made only once, so an offer of one is not left with a node that could hold it up for long.
+        boolean betweenSeats = request instanceof Request.Raft
+                || request instanceof Request.Survey
+                || request instanceof Request.SurveyNode;
+        Optional<Address> goBetween = betweenSeats ? goBetweens().to(to) : Optional.empty();
+        return goBetween.isPresent()
+                ? sendDirectly(goBetween.get(), new Request.PassOn(to, request), timeout)
+                : sendDirectly(to, request, timeout);
+    }
+
+    /** Makes another node's call, by no further detour. */
+    public CompletableFuture<Reply> passOn(Request.PassOn call) {
+        return sendDirectly(call.node(), call.request(), Timeouts.ANSWER);
+    }
+
+    public GoBetweens goBetweens() {
+        return transport.goBetweens();
+    }
+
+    private CompletableFuture<Reply> sendDirectly(Address to, Request request, Duration timeout) {
         return transport
                 .request(to, serviceOf(request), request.getClass(), REQUESTS.encode(request), timeout)
                 .thenApply(REPLIES::decode);
@@ -67,8 +88,13 @@ public final class Calls {
     public void serve(Function<Request, CompletableFuture<Reply>> handler) {
         for (Service service :
                 List.of(Service.RAFT, Service.BULK_RAFT, Service.MEMBERSHIP, Service.LOOKUPS, Service.CLIENT)) {
-            transport.onRequest(
-                    service, (_, body) -> handler.apply(REQUESTS.decode(body)).thenApply(REPLIES::encode));
+            transport.onRequest(service, (from, body) -> {
+                Request request = REQUESTS.decode(body);
+                if (request instanceof Request.WhoLeads) {
+                    Optional.ofNullable(from.address()).ifPresent(goBetweens()::heardFrom);
+                }
+                return handler.apply(request).thenApply(REPLIES::encode);
+            });
         }
     }
 
@@ -97,6 +123,9 @@ public final class Calls {
     private static Service serviceOf(Request request) {
         return switch (request) {
             case Request.Raft raft -> raft.kind().isSnapshot() ? Service.BULK_RAFT : Service.RAFT;
+            // Its answer waits for a further node, and so must not count as the network's delay.
+            case Request.PassOn call ->
+                serviceOf(call.request()) == Service.BULK_RAFT ? Service.BULK_RAFT : Service.CLIENT;
             case Request.Survey _, Request.SurveyNode _, Request.TakeSeat _ -> Service.RAFT;
             case Request.Join _,
                     Request.JoinThrough _,

@@ -55,6 +55,9 @@ public sealed interface Request {
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
     record TakeSeat(Seat seat) implements Request {}
 
+    /** Asks any node to put a request to another, for one of two voters that can't reach each other. */
+    record PassOn(Address node, Request request) implements Request {}
+
     /** Asks any node to put a request to join to the leader, for an applicant that can't reach that one. */
     record JoinThrough(Address leader, Join join) implements Request {}
 

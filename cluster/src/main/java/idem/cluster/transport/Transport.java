@@ -32,6 +32,7 @@ public final class Transport implements AutoCloseable {
     private final Handlers handlers = new Handlers();
     private final Inflow inflow;
     private final RoundTrips roundTrips;
+    private final GoBetweens goBetweens = new GoBetweens();
     /** Null at a client, which reaches every node directly. */
     private final @Nullable Router router;
 
@@ -228,6 +229,10 @@ public final class Transport implements AutoCloseable {
 
     public RoundTrips roundTrips() {
         return roundTrips;
+    }
+
+    public GoBetweens goBetweens() {
+        return goBetweens;
     }
 
     /** Says whether so much has lately been arriving that any one answer may be waiting behind it. */

@@ -3,9 +3,9 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BrokenLinkTest {
@@ -13,7 +13,6 @@ class BrokenLinkTest {
 
     /** All three nodes run, and the third reaches both of the others. */
     @Test
-    @OpenBug(name = "pair-with-a-broken-link-waits", symptom = COMMITTED)
     void threeNodesOutlastALinkThatBreaksWhileOneOfThemRestarts() {
         var scene = new Scene(Periods.on(2, 2), 3, 1);
         scene.finish();
@@ -25,6 +24,50 @@ class BrokenLinkTest {
         world.cut(scene.voters().subList(0, 1), scene.voters().subList(1, 2), seconds(1000));
         world.boot(restarted);
 
+        assertCommits(scene);
+    }
+
+    @Test
+    void aPairReopensThroughANodeThatHasNeverJoined() {
+        var scene = new Scene(Periods.on(2, 2), 2, 1);
+        scene.finish();
+        World world = scene.world;
+        List<Server> pair = scene.voters();
+        scene.cutPower();
+        world.partition(pair.subList(0, 1), seconds(1000));
+
+        Server third = world.addServer();
+        world.servers.forEach(world::boot);
+
+        assertCommits(scene);
+        scene.await("its seat", 30, () -> scene.voters().contains(third));
+    }
+
+    /** The third node is draining, and so gets no seat. */
+    @Test
+    void aPairDoesWithoutItsGoBetweenOnceTheLinkIsWhole() {
+        var scene = new Scene(Periods.on(2, 2), 3, 1);
+        scene.finish();
+        World world = scene.world;
+        Server third = scene.followers().getFirst();
+        world.kill(third, true);
+        scene.await("a pair", 10, () -> scene.voters().size() == 2);
+        var drained = scene.simulation.client.ask(new Request.Drain(third.address, true), Reply.Done.class);
+        scene.await("the drain", 10, drained::isDone);
+        world.cut(scene.voters().subList(0, 1), scene.voters().subList(1, 2), seconds(20));
+        world.boot(third);
+        long before = scene.term();
+        scene.await("a leader", 19, () -> scene.term() > before);
+        scene.pass(40);
+        long term = scene.term();
+
+        world.kill(third, false);
+
+        assertCommits(scene);
+        assertThat(scene.term()).isEqualTo(term);
+    }
+
+    private static void assertCommits(Scene scene) {
         var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
         assertThat(scene.simulation.holdsWithin(seconds(120), committed::isDone))
                 .as(COMMITTED)
