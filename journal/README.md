@@ -259,6 +259,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-after-a-restore-races-the-halt](bug-recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](bug-recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
+- [recover-ends-a-group-that-is-slow-to-elect](bug-recover-ends-a-group-that-is-slow-to-elect.md): A recovery ended a sound group that was slow to elect.
 - [recover-hides-its-report-on-a-read-only-folder](bug-recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
 - [recover-in-a-clients-folder-founds-again](bug-recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
 - [recover-in-a-copy-with-a-node-folder-founds-again](bug-recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.

@@ -118,6 +118,11 @@ public final class Seats implements AutoCloseable {
         return stalemate.explanation();
     }
 
+    /** Returns the most that the timeouts of this node's seats allow for a delay, or for a starved machine. */
+    public Duration allowance() {
+        return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+    }
+
     /** Lists the seats that would follow the leader of {@code term}. */
     public List<String> serving(long term) {
         return voters().filter(voter -> voter.fence().admitsLeader(term))

@@ -151,6 +151,8 @@ public final class ClusterMember implements AutoCloseable {
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _ ->
                 now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+            case Request.Allowance _ ->
+                now(new Reply.Allowance(seats().allowance().toMillis()));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
             case Request.PassOn call -> calls.passOn(call);
             case Request.Identify _ -> now(new Reply.Identified(who));

@@ -133,6 +133,7 @@ public final class Calls {
                     Request.Announce _,
                     Request.WhoLeads _,
                     Request.WhyNoLeader _,
+                    Request.Allowance _,
                     Request.Identify _ -> Service.MEMBERSHIP;
             case Request.Locate _, Request.UpdateIndex _ -> Service.LOOKUPS;
             case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _ -> Service.CLIENT;

@@ -44,6 +44,8 @@ public sealed interface Reply {
      */
     record Inspected(Vitals vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
 
+    record Allowance(long millis) implements Reply {}
+
     record Identified(Applicant who) implements Reply {}
 
     /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders. */

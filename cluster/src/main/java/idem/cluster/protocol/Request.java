@@ -76,6 +76,9 @@ public sealed interface Request {
     /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. */
     record WhyNoLeader() implements Request {}
 
+    /** Asks how much longer than usual a node's seats wait before they stand for election. */
+    record Allowance() implements Request {}
+
     /** Names the leader to a node that may know of nobody who could. */
     record Announce(Leader leader) implements Request {}
 

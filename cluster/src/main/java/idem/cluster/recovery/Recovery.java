@@ -48,6 +48,9 @@ public final class Recovery implements AutoCloseable {
     /** Long enough for restarted seats to survey each other, to wait for the silent ones, and to hold an election. */
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(8);
 
+    /** Grown timeouts may have to run out once for the old leader, and once each for an election that fails and one that does not. */
+    private static final int ALLOWANCES_PER_ELECTION = 3;
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -84,7 +87,7 @@ public final class Recovery implements AutoCloseable {
         this.absentees = new Absentees(survivors.silent(), calls, transport.loop());
         this.latestEra = noted.isAfter(survivors.latestEra()) ? noted : survivors.latestEra();
         this.workingLeader = poll(
-                        ELECTION_PATIENCE,
+                        electionPatience(),
                         () -> status(survivors.nodes())
                                 .filter(status -> status.era().equals(latestEra)))
                 .map(ClusterStatus::leader)
@@ -128,6 +131,18 @@ public final class Recovery implements AutoCloseable {
             workingLeader = null;
             return attempt(lastKnownRun, true);
         }
+    }
+
+    /** A new group ends the running runs, so one that is only slow to elect is given its time. */
+    private Duration electionPatience() {
+        List<CompletableFuture<Reply>> replies = survivors.nodes().stream()
+                .map(node -> send(node, new Request.Allowance()))
+                .toList();
+        long allowanceMs = replies.stream()
+                .mapToLong(reply -> reply.join() instanceof Reply.Allowance(long millis) ? millis : 0)
+                .max()
+                .orElse(0);
+        return ELECTION_PATIENCE.plusMillis(Math.min(ALLOWANCES_PER_ELECTION * allowanceMs, PATIENCE.toMillis()));
     }
 
     /** A node has no port for a moment while it changes eras, as it may just when it is asked. */

@@ -1,0 +1,66 @@
+package idem.cluster.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Era;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A real voter would have to be starved for a minute first, so this one only answers as such a voter does. */
+@Execution(ExecutionMode.CONCURRENT)
+class SlowElectionTest {
+    private static final Duration ALLOWANCE = Duration.ofSeconds(16);
+    private static final Duration ELECTION = Duration.ofSeconds(9);
+
+    private final AtomicLong firstAskedNs = new AtomicLong();
+
+    @Test
+    void aRecoveryKeepsAGroupWhoseTimeoutsHaveGrown() throws IOException, InterruptedException {
+        Address address = FreePorts.onLoopback(1).getFirst();
+        ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
+        try (Transport voter = Transport.listen(config, address, 1, false)) {
+            new Calls(voter).serve(request -> CompletableFuture.completedFuture(answer(request, address)));
+
+            try (Recovery recovery = Recovery.survey(config, List.of())) {
+                assertThat(recovery.needsNewGroup()).isFalse();
+            }
+        }
+    }
+
+    private Reply answer(Request request, Address self) {
+        var leader = new Leader(2, self);
+        return switch (request) {
+            case Request.Inventory _ ->
+                new Reply.Inventory(
+                        new Reply.Whereabouts(Era.FIRST, 0), new DiskContents(List.of(), Set.of(), List.of()));
+            case Request.Allowance _ -> new Reply.Allowance(ALLOWANCE.toMillis());
+            case Request.WhoLeads _ -> new Reply.Redirect(isElected() ? leader : null);
+            case Request.Status _ ->
+                new Reply.Status(new ClusterStatus(
+                        Era.FIRST, leader, List.of(), List.of(self), true, List.of(), 0, List.of(), List.of()));
+            default -> new Reply.Done();
+        };
+    }
+
+    private boolean isElected() {
+        firstAskedNs.compareAndSet(0, System.nanoTime());
+        return System.nanoTime() - firstAskedNs.get() > ELECTION.toNanos();
+    }
+}
