@@ -218,6 +218,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [members-resolved-unlike-the-jvm](bug-members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](bug-method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
 - [move-drops-work-done-ahead](bug-move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
+- [moved-founder-never-joins](bug-moved-founder-never-joins.md): A founder that moved had a seat, and never joined.
 - [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.

@@ -13,4 +13,4 @@ A tester of the control group found that this failed if the other voter's disk w
 
 **Test.** `MovedVoterTest` on Ratis, and two cases of `OpenGroupBugsTest`.
 
-**Cost.** A copy of a silent voter's folder now takes its place in a pair, as it does in a larger group. If it is stopped again, the original [takes its place back](bug-copy-keeps-the-seat-of-a-pair.md).
+**Cost.** A copy of a silent voter's folder now takes its place in a pair, as it does in a larger group. If it is stopped again, the original [can't take its place back](bug-copy-keeps-the-seat-of-a-pair.md).

@@ -104,6 +104,15 @@ public final class Seats implements AutoCloseable {
         return List.copyOf(held.keySet());
     }
 
+    /** Lists the other nodes that the seats name, as far as those have been loaded. */
+    public List<Address> fellows() {
+        return voters().flatMap(voter -> voter.seating().all().stream())
+                .map(Seat::address)
+                .filter(node -> !node.equals(address))
+                .distinct()
+                .toList();
+    }
+
     public DiskMark mark() {
         return mark;
     }

@@ -38,6 +38,7 @@ public final class LeaderSearch {
     private volatile List<Address> voters;
     private volatile List<Address> contacts = List.of();
     private volatile List<Address> remembered = List.of();
+    private volatile List<Address> fellows = List.of();
 
     public LeaderSearch(ClusterConfig config, Calls calls, Directory directory, Loop loop) {
         this.loop = loop;
@@ -59,6 +60,11 @@ public final class LeaderSearch {
     /** Has these asked in turn with the founders, until the directory knows better. */
     void remember(List<Address> nodes) {
         remembered = nodes;
+    }
+
+    /** Does the same for the voters that the node's own seats name, and lets those pass on a request to join. */
+    void fellowsAre(List<Address> nodes) {
+        fellows = nodes;
     }
 
     public CompletableFuture<Optional<Leader>> find() {
@@ -84,7 +90,9 @@ public final class LeaderSearch {
 
     /** Draws a node that may be able to reach the leader for a node that can't. */
     Optional<Address> goBetween(Address self, Address leader) {
-        List<Address> others = Stream.concat(voters.stream(), contacts.stream())
+        List<Address> others = Stream.of(voters, contacts, fellows)
+                .flatMap(List::stream)
+                .distinct()
                 .filter(node -> !node.equals(self) && !node.equals(leader))
                 .toList();
         return others.isEmpty()
@@ -99,7 +107,9 @@ public final class LeaderSearch {
 
     private List<Address> others(int search) {
         List<Address> live = directory.live().stream().map(Disk::address).toList();
-        List<Address> all = Stream.concat(config.founders().stream(), (live.isEmpty() ? remembered : live).stream())
+        List<Address> all = Stream.concat(
+                        config.founders().stream(),
+                        live.isEmpty() ? Stream.concat(remembered.stream(), fellows.stream()) : live.stream())
                 .distinct()
                 .toList();
         if (config.isLarge(all.size())) {

@@ -243,6 +243,7 @@ public final class Membership {
     private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
         @Override
         public Request.WhoLeads question() {
+            search.fellowsAre(seats.fellows());
             return new Request.WhoLeads(
                     seats.held().isEmpty() ? null : who.address(),
                     seats.mark().get().log());

@@ -43,6 +43,24 @@ class BrokenLinkTest {
         scene.await("its seat", 30, () -> scene.voters().contains(third));
     }
 
+    /** The cluster's folder names only the two ends of the link. */
+    @Test
+    void aFounderJoinsThroughALaterVoterThatOnlyItsSeatKnows() {
+        var scene = new Scene(Periods.on(2, 2), 2, 1);
+        scene.finish();
+        World world = scene.world;
+        Server restarted = scene.followers().getFirst();
+        world.boot(world.addServer());
+        scene.await("three voters", 30, () -> scene.voters().size() == 3);
+        scene.pass(2);
+        world.kill(restarted, false);
+        world.cut(List.of(restarted), List.of(world.leader()), seconds(1000));
+
+        world.boot(restarted);
+
+        scene.await("its return", 30, () -> world.history.ledger().roster().lives() > 3);
+    }
+
     /** The third node is draining, and so gets no seat. */
     @Test
     void aPairDoesWithoutItsGoBetweenOnceTheLinkIsWhole() {

@@ -251,6 +251,30 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
+    /** The only address in the cluster's folder is the one that it has left. */
+    @Test
+    void aFounderThatMovesFindsTheLeaderThroughItsSeat() {
+        Scene scene = idle(1);
+        World world = scene.world;
+        Server left = world.leader();
+        world.boot(world.addServer());
+        scene.await("a pair", 30, () -> scene.voters().size() == 2);
+        scene.pass(2);
+        world.kill(left, false);
+        Server taken = world.addServer();
+        taken.disk = left.disk;
+        left.disk = world.newDisk();
+
+        world.boot(taken);
+
+        scene.await("its seat", 60, () -> scene.voters().contains(taken));
+        assertThat(holdsSoon(
+                        scene,
+                        () -> world.history.ledger().roster().at(taken.address).isPresent()))
+                .as("it joined within two minutes")
+                .isTrue();
+    }
+
     @Test
     void oneOfTwoVotersMayMoveWhileTheOtherComesBackWithAnOldDisk() {
         Scene scene = idle(2);
