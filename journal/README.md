@@ -254,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](bug-pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
 - [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
+- [pauses-leave-long-timeouts](bug-pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [rare-count-depends-on-one-deal](bug-rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.

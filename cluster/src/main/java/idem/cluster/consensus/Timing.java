@@ -12,15 +12,22 @@ final class Timing {
     private static final Duration LEAST_EXCESS = Duration.ofSeconds(4);
     private static final Duration EXCESS_BORNE = Duration.ofMinutes(1);
 
+    /** No starved machine leaves this much. It comes of long pauses in a row, which looked like a delay while they lasted. */
+    private static final Duration LEAST_GROSS_EXCESS = Duration.ofSeconds(30);
+
+    private static final Duration GROSS_EXCESS_BORNE = Duration.ofSeconds(5);
+
     private final Duration set;
     private long longEnoughNs;
     private long shortEnoughNs;
+    private long bearableNs;
 
     /** @param set the allowance for the delay that the server was started with */
     Timing(Duration set, long nowNs) {
         this.set = set;
         longEnoughNs = nowNs;
         shortEnoughNs = nowNs;
+        bearableNs = nowNs;
     }
 
     /** Takes note of the allowance that is needed now, and says whether the timeouts should change. */
@@ -31,6 +38,11 @@ final class Timing {
         if (set.compareTo(needed.multipliedBy(2).plus(LEAST_EXCESS)) <= 0) {
             shortEnoughNs = nowNs;
         }
-        return nowNs - longEnoughNs > needed.toNanos() || nowNs - shortEnoughNs > EXCESS_BORNE.toNanos();
+        if (set.compareTo(needed.multipliedBy(2).plus(LEAST_GROSS_EXCESS)) <= 0) {
+            bearableNs = nowNs;
+        }
+        return nowNs - longEnoughNs > needed.toNanos()
+                || nowNs - shortEnoughNs > EXCESS_BORNE.toNanos()
+                || nowNs - bearableNs > GROSS_EXCESS_BORNE.toNanos();
     }
 }

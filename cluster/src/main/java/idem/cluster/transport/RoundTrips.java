@@ -55,6 +55,7 @@ public final class RoundTrips {
 
     /** Returns the time to add to any wait that depends on the control group's calls, whomever they go to. This process's own {@link Stalls} count too. */
     public Duration allowance() {
+        stalls.forgetOld(nanoClock.getAsLong());
         return Duration.ofNanos(delays.keySet().stream()
                 .filter(key -> key.kind().equals(NETWORK))
                 .mapToLong(this::allowanceNs)

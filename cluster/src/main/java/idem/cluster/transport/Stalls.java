@@ -20,12 +20,16 @@ final class Stalls {
     private final Deque<Stall> recent = new ArrayDeque<>();
 
     synchronized void observe(long lateNs, long nowNs) {
-        recent.removeIf(stall -> nowNs - stall.endNs() > REMEMBERED_NS);
+        forgetOld(nowNs);
         // Several timers may tell of one stall.
         boolean known = !recent.isEmpty() && nowNs - lateNs - recent.getLast().endNs() < 0;
         if (lateNs >= LEAST_NS && lateNs <= MOST_NS && !known) {
             recent.add(new Stall(lateNs, nowNs));
         }
+    }
+
+    synchronized void forgetOld(long nowNs) {
+        recent.removeIf(stall -> nowNs - stall.endNs() > REMEMBERED_NS);
     }
 
     /** Returns the second longest stall of the last minute, or 0 if there were few. */

@@ -44,6 +44,20 @@ class RoundTripsTest {
         assertThat(trips.allowance()).isZero();
     }
 
+    /** Only a seat's timers tell of stalls, and the node may be given its next seat much later. */
+    @Test
+    void stallsAreForgottenThoughNoTimerTellsOfAnyMore() {
+        for (int stall = 0; stall < 3; stall++) {
+            nowNs += Duration.ofSeconds(5).toNanos();
+            trips.woke(Duration.ofSeconds(4));
+        }
+        assertThat(trips.allowance()).isPositive();
+
+        nowNs += Duration.ofMinutes(1).toNanos();
+
+        assertThat(trips.allowance()).isZero();
+    }
+
     @Test
     void onePeersDelayCountsForOthersOnlyUntilAnotherProcessIsQuick() {
         call(4_000);

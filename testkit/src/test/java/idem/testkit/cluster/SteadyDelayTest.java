@@ -56,6 +56,22 @@ class SteadyDelayTest {
         assertThat(took).as("seconds until the verdict").isLessThan(10);
     }
 
+    /** Each finds the other's every answer half a minute late, and takes timeouts of minutes. */
+    @Test
+    void votersThatWerePausedInTurnsSoonElectALeader() {
+        var scene = new Scene(Periods.on(2, 2), 2, 1);
+        scene.finish();
+        for (int turn = 1; turn <= 16; turn++) {
+            scene.world.pause(scene.world.servers.get(turn % 2), seconds(30));
+            scene.pass(29.5);
+        }
+        long term = scene.term();
+
+        double took = scene.await("a leader", 300, () -> scene.term() > term);
+
+        assertThat(took).as("seconds until an election").isLessThan(20);
+    }
+
     /** This is how a starved machine looks from outside. */
     @Test
     void aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats() {
