@@ -8,6 +8,11 @@
 
 **Cause.** A survey needs three of the five to show their seats, and a node that has joined without one shows only its mark.
 
-**A way to fix it.** Count such a node as a witness, if its mark is later than the seat's loss. The disk would have to note that loss, since an old disk from before the seat looks the same. That has not been tried.
+**What was tried,** in the model of the group.
+- Counting any node that has a mark as a witness ends the wait, and is unsafe. A disk that has lost its seat and kept its mark looks the same. With two more wiped, the group then forgets a saved entry, where today it waits.
+- Counting it only if it noted the missing seat's name when it joined ends the wait too. That held in 4 million random steps, and it still waits in the case above.
+
+**Why it is left.** The second is safe as far as is known, and was not built. The note is a new file, so every data folder would move to a new format, from which there is no way back.
+That is much for a wait that takes three lost disks of five, and a stop of every voter just between one node's joining and its new seat.
 
 **Test.** `OpenGroupBugsTest.aVoterThatHasJoinedSinceItLostItsSeatIsNoStaleDisk`, which is expected to fail.
