@@ -67,6 +67,7 @@ public final class Seats implements AutoCloseable {
     private final Reopening reopening;
     private final Stalemate stalemate;
     private final Impasses impasses;
+    private final PairLink pairLink;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -88,6 +89,7 @@ public final class Seats implements AutoCloseable {
         reopening = new Reopening(address, calls, loop);
         stalemate = new Stalemate(address, PATIENCE, loop);
         impasses = new Impasses(calls, loop, disk.io());
+        pairLink = new PairLink(address, firstVoters, calls, loop);
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldSeat(id)));
     }
@@ -102,6 +104,15 @@ public final class Seats implements AutoCloseable {
         return List.copyOf(held.keySet());
     }
 
+    /** Lists the other nodes that the seats name, as far as those have been loaded. */
+    public List<Address> fellows() {
+        return voters().flatMap(voter -> voter.seating().all().stream())
+                .map(Seat::address)
+                .filter(node -> !node.equals(address))
+                .distinct()
+                .toList();
+    }
+
     public DiskMark mark() {
         return mark;
     }
@@ -114,6 +125,11 @@ public final class Seats implements AutoCloseable {
     /** Says why the group has no leader, if this node's surveys have shown that. */
     public Optional<String> stalemate() {
         return stalemate.explanation();
+    }
+
+    /** Returns the most that the timeouts of this node's seats allow for a delay, or for a starved machine. */
+    public Duration allowance() {
+        return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
     }
 
     /** Lists the seats that would follow the leader of {@code term}. */
@@ -280,7 +296,12 @@ public final class Seats implements AutoCloseable {
             seat.reopen();
             surveyIfNeeded(seat.needsFloor());
         }
+        reviewPairLink();
         disk.keepRoom();
+    }
+
+    private void reviewPairLink() {
+        pairLink.review(voters().map(Replica::seating).toList(), isLeaderlessFor(PATIENCE));
     }
 
     private boolean isLeaderlessFor(Duration time) {
@@ -371,6 +392,7 @@ public final class Seats implements AutoCloseable {
         disk.delete(retired.id());
         lease.forget(retired.id());
         held.remove(retired.id());
+        reviewPairLink();
         if (held.isEmpty()) {
             disk.giveUpRoom();
         }
