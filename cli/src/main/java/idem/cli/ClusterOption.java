@@ -46,6 +46,8 @@ final class ClusterOption {
             KnownNodes known = new KnownNodes(folder, config);
             client.alsoAsk(Reach.find(config, known.all()), known.all());
             client.onStatus(known::learn);
+            // A command may be given a run's identity, so RunOption judges the name.
+            client.leaveDoubtsToCaller();
             return client;
         } catch (IOException e) {
             client.close();

@@ -36,8 +36,8 @@ final class DashboardCommand extends ClientCommand {
             throw CommandException.badUsage("--every must be at least 0.1 seconds");
         }
         try (Lookout lookout = new Lookout(client, Duration.ofMillis(Math.round(everySeconds * 1e3)));
-                LoopbackServer server =
-                        Setup.attempt(() -> new LoopbackServer(port, new DashboardRoutes(client, lookout)))) {
+                LoopbackServer server = Setup.attempt(
+                        () -> new LoopbackServer(port, new DashboardRoutes(client, lookout, cluster.folder())))) {
             json.print(
                     "the dashboard is at " + server.address() + ", and its metrics at " + server.openAddress()
                             + "metrics",

@@ -10,10 +10,15 @@ import idem.cli.report.ResultsReport;
 import idem.cli.report.RunReport;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.client.Inspection;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.SavedResult;
 import idem.engine.run.StoredOutcome;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +30,19 @@ import java.util.regex.Pattern;
 
 /** What the dashboard serves at each path. The page is given the same JSON that {@code idem status} prints. */
 final class DashboardRoutes implements Function<String, Response> {
-    private static final Pattern OF_A_RUN = Pattern.compile("/runs/(\\d{1,18})(?:/results/(.+))?");
+    private static final Pattern OF_A_RUN = Pattern.compile("/runs/([\\w-]{1,36})(?:/results/(.+))?");
     private static final int NEWEST_RESULTS = 200;
 
     private final ClusterClient client;
     private final Lookout lookout;
+    private final Path clusterFolder;
     private final Map<String, Json> endings = new ConcurrentHashMap<>();
 
-    DashboardRoutes(ClusterClient client, Lookout lookout) {
+    DashboardRoutes(ClusterClient client, Lookout lookout, Path clusterFolder) {
+        client.leaveDoubtsToCaller();
         this.client = client;
         this.lookout = lookout;
+        this.clusterFolder = clusterFolder;
     }
 
     @Override
@@ -44,7 +52,7 @@ final class DashboardRoutes implements Function<String, Response> {
             case "/page.css" -> Response.asset("page.css", "text/css");
             case "/icon.svg" -> Response.asset("icon.svg", "image/svg+xml");
             case "/page.js", "/charts.js", "/elements.js" -> Response.asset(path.substring(1), "text/javascript");
-            case "/metrics" -> Metrics.of(lookout.sight());
+            case "/metrics" -> metrics(lookout.sight());
             case "/status" -> json(status(lookout.sight()));
             default -> ofARun(path);
         };
@@ -55,18 +63,29 @@ final class DashboardRoutes implements Function<String, Response> {
         if (!parts.matches()) {
             return Response.notFound("such page");
         }
-        long id = Long.parseLong(parts.group(1));
-        String result = parts.group(2);
-        return lookout.sight().inspection().status().runs().stream()
-                .filter(run -> run.id() == id)
-                .findAny()
-                .map(run -> result == null ? json(details(run)) : download(id, result))
-                .orElseGet(() -> Response.notFound("run " + id));
+        SubmissionLog submitted = submissions();
+        ClusterStatus cluster = client.status();
+        RunOption name = RunOption.naming(parts.group(1));
+        Optional<String> misleading = name.doubt(submitted, cluster);
+        RunStatus run = name.latestMatch(cluster).orElse(null);
+        if (misleading.isPresent() || run == null) {
+            return misleading.map(Response::doubtful).orElseGet(() -> Response.notFound("run " + parts.group(1)));
+        }
+        Optional<String> lacking = cluster.doubtAboutResults(run);
+        if (parts.group(2) != null) {
+            return download(run, parts.group(2))
+                    .or(() -> lacking.map(Response::doubtful))
+                    .orElseGet(() -> Response.notFound("such result"));
+        }
+        Optional<String> namesake = RunOption.naming(Long.toString(run.id())).doubt(submitted, cluster);
+        Response details =
+                json(details(run).put("number_in_doubt", namesake.isPresent()).put("error", lacking.orElse("")));
+        return lacking.isPresent() ? details.inDoubt() : details;
     }
 
     private Json details(RunStatus run) {
-        List<SavedResult> newest = client.watch(run.id(), Math.max(0, run.results() - NEWEST_RESULTS), Duration.ZERO)
-                .results();
+        List<SavedResult> newest =
+                resultsOf(run, client.watch(run.id(), Math.max(0, run.results() - NEWEST_RESULTS), Duration.ZERO));
         Json ending = endings.computeIfAbsent(
                 run.identity(),
                 _ -> Optional.ofNullable(run.outcome())
@@ -92,20 +111,49 @@ final class DashboardRoutes implements Function<String, Response> {
                 .put("ending", ending);
     }
 
-    private Response download(long run, String name) {
-        return client.results(run).stream()
+    private Optional<Response> download(RunStatus run, String name) {
+        return resultsOf(run, client.listing(run.id())).stream()
                 .filter(result -> result.name().equals(name))
                 .findAny()
-                .map(result -> Response.download(client.fetch(result.blob())))
-                .orElseGet(() -> Response.notFound("such result"));
+                .map(result -> Response.download(client.fetch(result.blob())));
     }
 
-    private static Json status(Lookout.Sight sight) {
+    private static List<SavedResult> resultsOf(RunStatus run, Reply.Watched answer) {
+        if (!answer.status().identity().equals(run.identity())) {
+            throw new ClusterException("the number " + run.id() + " has just gone to another run; try again");
+        }
+        return answer.results();
+    }
+
+    private Response metrics(Lookout.Sight sight) {
+        return Metrics.of(sight, !warnings(sight).isEmpty());
+    }
+
+    private Json status(Lookout.Sight sight) {
         Inspection inspection = sight.inspection();
         return new StatusReport(inspection, inspection.status().runs(), Map.of())
                 .json()
                 .put("at_ms", sight.atMs())
-                .put("error", sight.error());
+                .put("error", sight.error())
+                .put("warnings", warnings(sight));
+    }
+
+    private List<String> warnings(Lookout.Sight sight) {
+        if (!sight.error().isEmpty()) {
+            return List.of();
+        }
+        SubmissionLog submitted = submissions();
+        ClusterStatus seen = sight.inspection().status();
+        // A run that the sight lacks may only have been submitted since.
+        return submitted.warnings(submitted.forgottenBy(seen).isEmpty() ? seen : client.status());
+    }
+
+    private SubmissionLog submissions() {
+        try {
+            return new SubmissionLog(clusterFolder);
+        } catch (IOException e) {
+            throw new ClusterException("can't read the cluster's file `submitted`: " + FileTrouble.reason(e));
+        }
     }
 
     private static Json point(Timeline.Point point) {

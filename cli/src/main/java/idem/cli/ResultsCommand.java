@@ -97,8 +97,9 @@ final class ResultsCommand extends Subcommand {
                         remarks),
                 outcomeIfAtHand(client, status),
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
-        if (exitCode == ExitCode.DONE && known.behind().contains(named.identity())) {
-            Errors.say(stderr(), "a disk knows more of run " + named.id() + " than this; run `idem cluster recover`");
+        Optional<String> doubt = known.doubtAboutResults(named);
+        if (exitCode == ExitCode.DONE && doubt.isPresent()) {
+            Errors.say(stderr(), doubt.get());
             return ExitCode.RUN_FAILED;
         }
         return exitCode;

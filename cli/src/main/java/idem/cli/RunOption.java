@@ -20,6 +20,12 @@ final class RunOption {
             description = "A run's number or identity (default: the latest; for status, all).")
     private @Nullable String name;
 
+    static RunOption naming(String name) {
+        RunOption run = new RunOption();
+        run.name = name;
+        return run;
+    }
+
     boolean isGiven() {
         return name != null;
     }
@@ -30,20 +36,23 @@ final class RunOption {
 
     /** Refuses a name that may mean a run which only a disk knows. */
     RunStatus find(ClusterStatus cluster) {
-        Optional<RunStatus> found = cluster.runs().stream()
-                .filter(run -> matches(run.id(), run.identity()))
-                .max(Comparator.comparingLong(RunStatus::id));
+        Optional<RunStatus> found = latestMatch(cluster);
         long number = found.map(RunStatus::id).orElse(RunListing.NO_NUMBER);
         for (ClusterStatus.Forgotten other : cluster.forgottenRuns()) {
             if (matches(other.number(), other.identity()) && other.number() >= number) {
-                throw CommandException.runFailed("that may mean run " + other.identity() + ", which a disk knows and"
-                        + " the cluster has forgotten; run `idem cluster recover`");
+                throw CommandException.runFailed(other.doubt());
             }
         }
         return found.orElseThrow(() -> CommandException.badUsage(
                 name == null
                         ? "this cluster has no runs yet; start one with `idem submit`"
                         : "this cluster has no run " + name + "; `idem status` lists those that it has"));
+    }
+
+    Optional<RunStatus> latestMatch(ClusterStatus cluster) {
+        return cluster.runs().stream()
+                .filter(run -> matches(run.id(), run.identity()))
+                .max(Comparator.comparingLong(RunStatus::id));
     }
 
     /** Refuses a name that the cluster's folder knows for a run that has since been forgotten or renumbered. */
@@ -68,6 +77,19 @@ final class RunOption {
                                     + " from here: " + String.join(", ", ours) + "; the cluster's: "
                                     + theirs.getFirst() + ")");
         }
+    }
+
+    /** Says why the name would mislead, if it would. A name that nobody knows does not. */
+    Optional<String> doubt(SubmissionLog submitted, ClusterStatus cluster) {
+        try {
+            checkAgainst(submitted, cluster);
+        } catch (CommandException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+        return cluster.forgottenRuns().stream()
+                .filter(other -> matches(other.number(), other.identity()))
+                .map(ClusterStatus.Forgotten::doubt)
+                .findFirst();
     }
 
     /** Takes runs in the order of their numbers, which two may share if the cluster was restored from a backup. */

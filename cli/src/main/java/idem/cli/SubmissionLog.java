@@ -73,6 +73,11 @@ final class SubmissionLog {
 
     /** Says so if the cluster has forgotten runs that this log, or one of its own disks, knows of. */
     void warnOfForgotten(ClusterStatus cluster, PrintWriter err) {
+        warnings(cluster).forEach(warning -> err.println("warning: " + warning));
+    }
+
+    List<String> warnings(ClusterStatus cluster) {
+        List<String> warnings = new ArrayList<>();
         List<Submission> logged = forgottenBy(cluster);
         long count = Stream.concat(logged.stream().map(Submission::identity), cluster.forgotten().stream())
                 .distinct()
@@ -81,19 +86,19 @@ final class SubmissionLog {
             String such = logged.isEmpty()
                     ? cluster.forgotten().getFirst()
                     : "run " + logged.getFirst().number();
-            err.println("warning: the cluster has forgotten " + count + " of its runs, such as " + such
+            warnings.add("the cluster has forgotten " + count + " of its runs, such as " + such
                     + "; if disks were restored from a backup, run `idem cluster recover`");
         }
         if (!cluster.behind().isEmpty()) {
-            err.println("warning: a disk knows of results or an end that the cluster has forgotten, in "
+            warnings.add("a disk knows of results or an end that the cluster has forgotten, in "
                     + cluster.behind().size() + " of its runs, such as "
                     + cluster.behind().getFirst() + "; run `idem cluster recover`");
         }
         cluster.nodes().stream()
                 .filter(node -> node.standing() == Standing.SUSPECTED && node.account() == Account.AHEAD)
-                .forEach(node ->
-                        err.println("warning: " + node.address() + " is down, and its disk may have results that"
-                                + " the cluster has forgotten; start it, and run `idem cluster recover`"));
+                .forEach(node -> warnings.add(node.address() + " is down, and its disk may have results that"
+                        + " the cluster has forgotten; start it, and run `idem cluster recover`"));
+        return warnings;
     }
 
     /** A folder that can't be written is no reason to fail a run. */

@@ -1,9 +1,12 @@
 package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cli.dashboard.Lookout;
+import idem.cli.dashboard.Response;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.node.Node;
@@ -19,6 +22,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -102,28 +107,8 @@ class AroundARecoveryTest {
     @Test
     void noCommandAnswersForARunOfWhichALiveDiskKnowsBetter() throws Exception {
         ClusterConfig config = found(FreePorts.onLoopback(1));
-        Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
-        Files.copy(cluster().resolve("cluster.properties"), elsewhere.resolve("cluster.properties"));
-        for (int run = 1; run <= 3; run++) {
-            assertThat(Invocation.of("submit", "hello", "--cluster", elsewhere).exitCode())
-                    .isZero();
-        }
         try (ClusterClient client = ClusterClient.connect(config)) {
-            List<RunStatus> runs = client.status().runs();
-            List<SavedResult> more = new ArrayList<>(client.results(2));
-            more.add(new SavedResult("later", more.getFirst().blob()));
-            Address address = FreePorts.onLoopback(1).getFirst();
-            Path data = folder.resolve("returned");
-            Node.format(config, address, data);
-            new ResultIndex(data.resolve("index"))
-                    .keep(List.of(
-                            new RunListing(1, "first", null, null, List.of(), List.of()),
-                            new RunListing(2, runs.get(1).identity(), null, null, more, List.of()),
-                            new RunListing(4, "last", null, null, List.of(), List.of())));
-            nodes.add(NodeRunner.start(new NodeSettings(config, address, "returned", data, 1, false, false)));
-            while (client.status().forgotten().isEmpty()) {
-                Thread.sleep(50);
-            }
+            List<RunStatus> runs = meetADiskThatKnowsBetter(config, client);
 
             for (List<String> name :
                     List.of(List.of("1"), List.of("2"), List.of("4"), List.of("last"), List.<String>of())) {
@@ -155,6 +140,71 @@ class AroundARecoveryTest {
     }
 
     @Test
+    void norDoesTheJavaClient() throws Exception {
+        ClusterConfig config = found(FreePorts.onLoopback(1));
+        try (ClusterClient client = ClusterClient.connect(config)) {
+            String first = meetADiskThatKnowsBetter(config, client).getFirst().identity();
+
+            for (long run : List.of(1, 2, 4)) {
+                assertRefused(() -> client.results(run));
+                assertRefused(() -> client.watch(run, 0, Duration.ZERO));
+                assertRefused(() -> client.await(run, _ -> {}, _ -> {}));
+            }
+            assertRefused(() -> client.cancel(1));
+            assertRefused(() -> client.trace(1));
+            assertThat(client.results(3)).isNotEmpty();
+            assertThat(client.await(1, first, _ -> {}, _ -> {}).identity()).isEqualTo(first);
+            assertThatThrownBy(() -> client.results(5)).hasMessageStartingWith("there is no run");
+
+            assertThat(Invocation.of("cluster", "recover", "--cluster", cluster())
+                            .exitCode())
+                    .isZero();
+            assertThat(client.results(2)).extracting(SavedResult::name).contains("later");
+        }
+    }
+
+    @Test
+    void norDoesTheDashboard() throws Exception {
+        ClusterConfig config = found(FreePorts.onLoopback(1));
+        try (ClusterClient client = ClusterClient.connect(config)) {
+            String first = meetADiskThatKnowsBetter(config, client).getFirst().identity();
+            String result = "/results/" + client.results(3).getFirst().name();
+            try (Lookout lookout = new Lookout(client, Duration.ofMinutes(1))) {
+                var routes = new DashboardRoutes(client, lookout, cluster());
+
+                for (String path : List.of("1", "1" + result, "2", "2/results/later", "4", "last")) {
+                    Response refusal = routes.apply("/runs/" + path);
+                    assertThat(refusal.status()).as(path).isEqualTo(HttpURLConnection.HTTP_CONFLICT);
+                    assertThat(text(refusal)).contains("idem cluster recover");
+                }
+                for (String path : List.of(first, first + result, "2" + result, "3")) {
+                    assertThat(routes.apply("/runs/" + path).status()).as(path).isEqualTo(HttpURLConnection.HTTP_OK);
+                }
+                assertThat(text(routes.apply("/runs/" + first))).contains("\"number_in_doubt\":true");
+                assertThat(text(routes.apply("/status"))).contains("has forgotten 2 of its runs");
+                assertThat(text(routes.apply("/metrics"))).contains("idem_control_stale 1.0");
+            }
+        }
+    }
+
+    @Test
+    void theDashboardHeedsTheRunsThatWereSubmittedWithItsFolder() throws Exception {
+        ClusterConfig config = found(FreePorts.onLoopback(1));
+        try (ClusterClient client = ClusterClient.connect(config);
+                Lookout lookout = new Lookout(client, Duration.ofMinutes(1))) {
+            var routes = new DashboardRoutes(client, lookout, cluster());
+            assertThat(Invocation.of("submit", "hello", "--cluster", cluster()).exitCode())
+                    .isZero();
+            assertThat(text(routes.apply("/metrics"))).contains("idem_control_stale 0.0");
+
+            forgetARun();
+
+            assertThat(text(routes.apply("/metrics"))).contains("idem_control_stale 1.0");
+            assertThat(text(routes.apply("/runs/1"))).contains("more than one run has had the number 1");
+        }
+    }
+
+    @Test
     void theDashboardMarksAResultThatIsUnconfirmed() throws Exception {
         ClusterConfig config = found(FreePorts.onLoopback(1));
         var result = new SavedResult("last", new BlobRef("0".repeat(64), 1, List.of()));
@@ -165,11 +215,47 @@ class AroundARecoveryTest {
                     .send(config.founders().getFirst(), restore, Duration.ofMinutes(1))
                     .join();
             try (Lookout lookout = new Lookout(client, Duration.ofSeconds(1))) {
-                assertThat(new DashboardRoutes(client, lookout).apply("/runs/1").body())
+                assertThat(new DashboardRoutes(client, lookout, cluster())
+                                .apply("/runs/1")
+                                .body())
                         .asString(StandardCharsets.UTF_8)
                         .contains("\"state\":\"unconfirmed\"");
             }
         }
+    }
+
+    /** Returns the cluster's three runs. The disk has another first one, more of the second, and a fourth. */
+    private List<RunStatus> meetADiskThatKnowsBetter(ClusterConfig config, ClusterClient client) throws Exception {
+        Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+        Files.copy(cluster().resolve("cluster.properties"), elsewhere.resolve("cluster.properties"));
+        for (int run = 1; run <= 3; run++) {
+            assertThat(Invocation.of("submit", "hello", "--cluster", elsewhere).exitCode())
+                    .isZero();
+        }
+        List<RunStatus> runs = client.status().runs();
+        List<SavedResult> more = new ArrayList<>(client.results(2));
+        more.add(new SavedResult("later", more.getFirst().blob()));
+        Address address = FreePorts.onLoopback(1).getFirst();
+        Path data = folder.resolve("returned");
+        Node.format(config, address, data);
+        new ResultIndex(data.resolve("index"))
+                .keep(List.of(
+                        new RunListing(1, "first", null, null, List.of(), List.of()),
+                        new RunListing(2, runs.get(1).identity(), null, null, more, List.of()),
+                        new RunListing(4, "last", null, null, List.of(), List.of())));
+        nodes.add(NodeRunner.start(new NodeSettings(config, address, "returned", data, 1, false, false)));
+        while (client.status().forgotten().isEmpty()) {
+            Thread.sleep(50);
+        }
+        return runs;
+    }
+
+    private static void assertRefused(ThrowingCallable call) {
+        assertThatThrownBy(call).isInstanceOf(ClusterException.class).hasMessageContaining("idem cluster recover");
+    }
+
+    private static String text(Response response) {
+        return new String(response.body(), StandardCharsets.UTF_8);
     }
 
     private ClusterConfig found(List<Address> addresses) throws Exception {

@@ -32,7 +32,7 @@ class DashboardTest {
     static void start() throws Exception {
         cluster = new JammedCluster();
         lookout = new Lookout(cluster.client, Duration.ofMillis(200));
-        server = new LoopbackServer(0, new DashboardRoutes(cluster.client, lookout));
+        server = new LoopbackServer(0, new DashboardRoutes(cluster.client, lookout, cluster.nodes.folder()));
     }
 
     @AfterAll

@@ -114,7 +114,7 @@ class RunsInTroubleTest {
         String first = receiptOf(succeed("submit", "hello"));
         try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster));
                 Lookout lookout = new Lookout(client, Duration.ofMillis(50))) {
-            DashboardRoutes routes = new DashboardRoutes(client, lookout);
+            DashboardRoutes routes = new DashboardRoutes(client, lookout, cluster);
             assertThat(routes.apply("/runs/1").body()).asString().contains(first);
             succeed("cluster", "down");
             Folders.delete(data);

@@ -31,6 +31,11 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
     private static final List<String> COUNTERS =
             List.of("tasks_borrowed", "moves_from_interims", "recoveries_from_interims");
 
+    /** The record is of what the cluster itself says. */
+    Witness {
+        client.leaveDoubtsToCaller();
+    }
+
     static String sha256(byte[] content) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));

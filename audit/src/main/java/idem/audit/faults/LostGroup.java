@@ -89,6 +89,7 @@ record LostGroup(Site site, Copies copies, List<Logbook> records) {
         }
         Set<Saved> fetched = new HashSet<>();
         try (ClusterClient client = ClusterClient.connect(site.cluster().config(), Site.TIME_TO_HEAL)) {
+            client.leaveDoubtsToCaller();
             for (RunStatus run : client.status().runs()) {
                 for (SavedResult result : client.results(run.id())) {
                     if (!result.blob().holders().isEmpty()) {

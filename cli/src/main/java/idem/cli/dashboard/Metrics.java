@@ -24,11 +24,13 @@ public final class Metrics {
 
     private Metrics() {}
 
-    public static Response of(Lookout.Sight sight) {
+    /** A cluster is {@code stale} if it is known to have forgotten runs or results. */
+    public static Response of(Lookout.Sight sight, boolean stale) {
         var metrics = new Metrics();
         boolean up = sight.error().isEmpty();
         metrics.gauge("up", "Whether the cluster has a leader that answers", Tags.empty(), up ? 1 : 0);
         if (up) {
+            metrics.gauge("control.stale", "Whether it has forgotten runs or results", Tags.empty(), stale ? 1 : 0);
             metrics.addCluster(sight.inspection());
         }
         String text = metrics.registry.scrape();

@@ -20,6 +20,16 @@ public record Response(int status, String type, byte[] body) {
         return text(HttpURLConnection.HTTP_NOT_FOUND, "there is no " + what);
     }
 
+    /** The cluster's answer would mislead. */
+    public static Response doubtful(String why) {
+        return text(HttpURLConnection.HTTP_CONFLICT, why);
+    }
+
+    /** Returns the same content, with the status of one that would mislead. */
+    public Response inDoubt() {
+        return new Response(HttpURLConnection.HTTP_CONFLICT, type, body);
+    }
+
     public static Response ok(String type, String text) {
         return new Response(HttpURLConnection.HTTP_OK, type, text.getBytes(StandardCharsets.UTF_8));
     }

@@ -14,7 +14,8 @@ async function fetchJson(path) {
   const response = await fetch(path).catch(() => {
     throw new Error('`idem dashboard` does not answer; start it again');
   });
-  if (!response.ok) {
+  // A run of which a disk knows more comes with an error's status, and says why in its JSON.
+  if (!response.ok && !response.headers.get('Content-Type').startsWith('application/json')) {
     throw new Error(await response.text());
   }
   return response.json();
@@ -30,7 +31,7 @@ async function refresh() {
       throw new Error(`${cluster.error} (last heard at ${new Date(cluster.at_ms).toLocaleTimeString()})`);
     }
     if (run) {
-      showRun(run, await fetchJson(`runs/${run.run}`), cluster.at_ms);
+      showRun(run, await fetchJson(`runs/${run.identity}`), cluster.at_ms);
     } else {
       show('verdict', line('plain', 'idle', 'this cluster has no runs yet; start one with `idem submit`'));
     }
@@ -48,6 +49,8 @@ function showCluster(cluster, shown) {
   show('runs', tabs.map(run => element('a',
       {href: `#${run.run}`, ...(run === shown && {'aria-current': 'page'})},
       dot(PHASE_TONES[run.phase]), `${run.name} #${run.run}`)));
+
+  show('warnings', cluster.warnings.map(warning => line('bad', 'stale', warning)));
 
   const nodes = cluster.nodes.filter(node => node.standing === 'live' || node.standing === 'suspected');
   const live = nodes.filter(node => node.standing === 'live').length;
@@ -68,12 +71,14 @@ function showCluster(cluster, shown) {
         ['Heap', ifHeard(node => meter(node.heap_used_bytes / node.heap_max_bytes, bytes(node.heap_used_bytes)))]]));
 }
 
-function showRun(run, {timeline, results, ending}, nowMs) {
+function showRun(run, {timeline, results, ending, error, number_in_doubt: numberInDoubt}, nowMs) {
   document.title = `${run.name} #${run.run} · Idem`;
   const troubles = run.troubles ?? ending?.troubles ?? [];
   const summary = run.pace ?? (ending ? `the receipt is ${ending.receipt}` : run.error || 'what it had saved stays');
   show('verdict',
       line(ending && troubles.length > 0 ? 'bad' : PHASE_TONES[run.phase], run.phase, summary),
+      error && line('bad', 'incomplete', error),
+      numberInDoubt && line('bad', 'ambiguous', `another run has had this number; this one is ${run.identity}`),
       troubles.map(trouble => line('bad', 'trouble', trouble)));
 
   const running = run.phase === 'running';
@@ -90,10 +95,11 @@ function showRun(run, {timeline, results, ending}, nowMs) {
 
   showTimeline(run, timeline);
   showObjects(run);
+  const folder = `runs/${numberInDoubt ? run.identity : run.run}/results`;
   show('results',
       table(results.toReversed(), [
         ['Name', result => element('a',
-            {href: `runs/${run.run}/results/${encodeURIComponent(result.name)}`, download: result.name}, result.name)],
+            {href: `${folder}/${encodeURIComponent(result.name)}`, download: result.name}, result.name)],
         ['State', result => result.state],
         ['Size', result => bytes(result.bytes), 'number'],
         ['SHA-256', result => element('code', {class: 'faint', title: result.sha256}, result.sha256.slice(0, 24))]]),

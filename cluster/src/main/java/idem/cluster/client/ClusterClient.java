@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,7 +48,8 @@ import java.util.stream.Stream;
 /**
  * A connection to a cluster. Its methods block, carry on through failovers, and throw {@link ClusterException} when the
  * cluster refuses them or stays silent for longer than the client's patience. What they read is linearizable: a result
- * that has been seen is seen by every later call. It is thread-safe.
+ * that has been seen is seen by every later call. They also throw rather than answer for a run of which a disk knows
+ * better, as one may after a restore from a backup. It is thread-safe.
  */
 public final class ClusterClient implements AutoCloseable {
     public static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
@@ -68,6 +70,7 @@ public final class ClusterClient implements AutoCloseable {
     private final BlobClient blobs;
     private final Duration patience;
     private final Map<Long, Layout> layouts = new ConcurrentHashMap<>();
+    private volatile boolean refusesDoubts = true;
 
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
         this.transport = Transport.client(config);
@@ -92,6 +95,14 @@ public final class ClusterClient implements AutoCloseable {
      */
     public void waitThroughOutages(Consumer<String> warn) {
         line.whenOverdue(warn);
+    }
+
+    /**
+     * From now on, answers for a run though a disk knows more of it, or has another run by its number. That is for a
+     * caller who looks at {@link ClusterStatus#doubtAboutNumber} and {@link ClusterStatus#doubtAboutResults} itself.
+     */
+    public void leaveDoubtsToCaller() {
+        refusesDoubts = false;
     }
 
     /** Looks for the leader through a node that has just {@code answered} too, and through any of the {@code others}. */
@@ -190,11 +201,18 @@ public final class ClusterClient implements AutoCloseable {
      * When there are thousands of new results, it returns only the first of them.
      */
     public Reply.Watched watch(long run, int knownResults, Duration wait) {
-        return line.ask(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class);
+        Reply.Watched news = page(run, knownResults, wait);
+        RunStatus status = news.status();
+        // Whoever follows a run is checked at the start and at the end, since a status is dear in a large cluster.
+        if (status.phase() != Phase.RUNNING || knownResults <= 0 || knownResults > status.results()) {
+            refuseDoubtsAbout(status);
+        }
+        return news;
     }
 
     /** Returns what a run's results have waited for. It is empty if none is saved yet, or the run stopped long ago. */
     public RunTrace trace(long run) {
+        refuseIf(cluster -> cluster.doubtAboutNumber(run));
         return line.ask(new Request.Trace(run), Reply.Traced.class).trace();
     }
 
@@ -205,7 +223,7 @@ public final class ClusterClient implements AutoCloseable {
      * @param onStatus is called at least twice a second while there is a leader
      */
     public RunStatus await(long run, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
-        return await(run, watch(run, Integer.MAX_VALUE, Duration.ZERO).status().identity(), onResult, onStatus);
+        return await(run, numbered(run).identity(), onResult, onStatus);
     }
 
     /** Does the same, and throws if the number has come to mean another run than the one with this identity. */
@@ -213,17 +231,19 @@ public final class ClusterClient implements AutoCloseable {
         Follower follower = new Follower(identity, onResult);
         int known = 0;
         while (true) {
-            Reply.Watched news = watch(run, known, WATCH_WAIT);
+            Reply.Watched news = page(run, known, WATCH_WAIT);
             if (news.status().phase() != Phase.RUNNING || news.status().results() < known) {
                 // A count is a place in one history. One that was restored from a backup saves in another order.
-                news = listing(run);
+                news = allPages(run);
                 known = 0;
             }
             follower.take(news);
             known += news.results().size();
             onStatus.accept(news.status());
             if (news.status().phase() != Phase.RUNNING) {
-                return news.status();
+                RunStatus end = news.status();
+                refuseIf(cluster -> cluster.doubtAboutResults(end));
+                return end;
             }
         }
     }
@@ -235,11 +255,17 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Returns a run's status, with all the results that it had saved by then. */
     public Reply.Watched listing(long run) {
+        Reply.Watched listing = allPages(run);
+        refuseDoubtsAbout(listing.status());
+        return listing;
+    }
+
+    private Reply.Watched allPages(long run) {
         Map<String, SavedResult> results = new LinkedHashMap<>();
         String identity = null;
         while (true) {
             int known = results.size();
-            Reply.Watched page = watch(run, known, Duration.ZERO);
+            Reply.Watched page = page(run, known, Duration.ZERO);
             page.results().forEach(result -> results.put(result.name(), result));
             boolean wentBack = results.size() != known + page.results().size()
                     || results.size() > page.status().results()
@@ -296,7 +322,7 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns the node that runs a wired object, or nothing if the run has stopped or has not been placed yet. */
     public Optional<NodeRecord> nodeOf(long run, String object) {
         ClusterStatus cluster = status();
-        RunStatus status = watch(run, Integer.MAX_VALUE, Duration.ZERO).status();
+        RunStatus status = numbered(run);
         if (status.phase() != Phase.RUNNING) {
             return Optional.empty();
         }
@@ -312,6 +338,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Stops a run, unless it has stopped already. What it has saved stays. */
     public void cancel(long run) {
+        refuseIf(cluster -> cluster.doubtAboutNumber(run));
         line.ask(new Request.Cancel(run), Reply.Done.class);
     }
 
@@ -361,6 +388,35 @@ public final class ClusterClient implements AutoCloseable {
             throw new ClusterException(refused.why());
         }
         return (Reply.Admission) reply;
+    }
+
+    private RunStatus numbered(long run) {
+        RunStatus status = page(run, Integer.MAX_VALUE, Duration.ZERO).status();
+        refuseIf(cluster -> cluster.doubtAboutNumber(run));
+        return status;
+    }
+
+    private Reply.Watched page(long run, int knownResults, Duration wait) {
+        Reply reply = line.answerTo(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class);
+        if (reply instanceof Reply.Refused refused) {
+            if (refused.equals(Reply.Refused.noSuchRun(run))) {
+                refuseIf(cluster -> cluster.doubtAboutNumber(run));
+            }
+            throw new ClusterException(refused.why());
+        }
+        return (Reply.Watched) reply;
+    }
+
+    private void refuseDoubtsAbout(RunStatus run) {
+        refuseIf(cluster -> cluster.doubtAboutNumber(run.id()).or(() -> cluster.doubtAboutResults(run)));
+    }
+
+    private void refuseIf(Function<ClusterStatus, Optional<String>> doubt) {
+        if (refusesDoubts) {
+            doubt.apply(status()).ifPresent(why -> {
+                throw new ClusterException(why);
+            });
+        }
     }
 
     private List<BlobRef> await(Uploads uploads, List<byte[]> contents) {

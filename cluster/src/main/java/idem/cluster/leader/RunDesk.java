@@ -168,6 +168,6 @@ final class RunDesk {
     }
 
     private static Reply noSuchRun(long run) {
-        return new Reply.Refused("there is no run " + run + "; `idem status` lists the runs");
+        return Reply.Refused.noSuchRun(run);
     }
 }

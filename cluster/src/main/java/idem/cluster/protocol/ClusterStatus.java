@@ -4,6 +4,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The cluster as its leader sees it.
@@ -26,11 +27,32 @@ public record ClusterStatus(
         List<Forgotten> forgottenRuns,
         List<String> behind) {
     /** A run as a disk knows it. Another may have been given its number since. */
-    public record Forgotten(long number, String identity) {}
+    public record Forgotten(long number, String identity) {
+        /** Says why a name that fits this run can't be taken to mean one of the cluster's. */
+        public String doubt() {
+            return "that may mean run " + identity + ", which a disk knows and the cluster has forgotten;"
+                    + " run `idem cluster recover`";
+        }
+    }
 
     /** Lists the identities of the forgotten runs. */
     public List<String> forgotten() {
         return forgottenRuns.stream().map(Forgotten::identity).toList();
+    }
+
+    /** Says why a number may not mean the cluster's run of that number, if it may not. */
+    public Optional<String> doubtAboutNumber(long run) {
+        return forgottenRuns.stream()
+                .filter(other -> other.number() == run)
+                .map(Forgotten::doubt)
+                .findFirst();
+    }
+
+    /** Says why the cluster may list too few results of a run, or the wrong end, if it may. */
+    public Optional<String> doubtAboutResults(RunStatus run) {
+        return behind.contains(run.identity())
+                ? Optional.of("a disk knows more of run " + run.id() + " than this; run `idem cluster recover`")
+                : Optional.empty();
     }
 
     public List<NodeRecord> live() {

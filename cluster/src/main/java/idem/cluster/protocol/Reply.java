@@ -20,7 +20,11 @@ public sealed interface Reply {
     record Done() implements Reply {}
 
     /** The request will not succeed if it is sent again. */
-    record Refused(String why) implements Reply {}
+    record Refused(String why) implements Reply {
+        public static Refused noSuchRun(long run) {
+            return new Refused("there is no run " + run + "; `idem status` lists the runs");
+        }
+    }
 
     /** The request should be sent again soon. */
     record NotYet(String why) implements Reply {}
