@@ -352,7 +352,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-in-a-clients-folder-founds-again](bug-up-in-a-clients-folder-founds-again.md): `cluster up` on a client's copy of the folder began a second history.
 - [up-kills-a-drained-node](bug-up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](bug-up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
-- [up-then-recover-in-a-copy-founds-again](bug-up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy found an empty cluster.
+- [up-then-recover-in-a-copy-founds-again](bug-up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
 - [valid-jar-called-damaged](bug-valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.

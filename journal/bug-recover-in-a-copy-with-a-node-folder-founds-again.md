@@ -6,8 +6,8 @@
 
 **Cause.** Any node's folder made it start every node.
 
-**Fix.** The file `founded` is now stamped for its own folder. In another that has no founder's data, `recover` starts no node. `cluster up` there still starts empty ones, which found nothing.
+**Fix.** The file `founded` is now stamped for its own folder. In another that has no founder's data, `recover` starts no node. [Nor does `cluster up`](bug-up-then-recover-in-a-copy-founds-again.md) start an empty one.
 
 **Test.** The end of `LocalFolderTest.norDoesOneThatWasMadeAfterTheFounding`.
 
-**Cost.** If a folder of an earlier build has lost all its founders' data, its nodes must be started with `cluster up` before a recovery.
+**Cost.** A folder of an earlier build that has lost all its founders' data is taken for a copy.

@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.local.Folders;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.transport.Address;
@@ -90,7 +89,6 @@ class LocalFolderTest {
 
     /** A `cluster up` that has failed in such a copy leaves an empty data folder there. */
     @Test
-    @OpenBug(name = "up-then-recover-in-a-copy-founds-again", symptom = "the recovery in the copy")
     void norDoesOneInWhichANodeWasStarted() throws IOException {
         up(1);
         succeed(cluster, "cluster", "down");
@@ -102,6 +100,36 @@ class LocalFolderTest {
         assertThat(invoke(copy, "cluster", "recover").exitCode())
                 .as("the recovery in the copy")
                 .isNotZero();
+    }
+
+    @Test
+    void aCopyStartsOnlyTheNodesWhoseDataItHas() throws IOException {
+        up(1);
+        Files.createDirectories(copy.resolve("node-0"));
+        for (String file : List.of("cluster.properties", "node-size.properties")) {
+            Files.copy(cluster.resolve(file), copy.resolve(file));
+        }
+        succeed(copy, "cluster", "add");
+        invoke(copy, "cluster", "down");
+        invoke(cluster, "cluster", "down");
+
+        Invocation partly = invoke(copy, "cluster", "up");
+
+        assertThat(partly.out()).contains("1 of the 2 nodes");
+        assertThat(partly.exitCode()).isOne();
+        assertThat(copy.resolve("node-0")).isEmptyDirectory();
+    }
+
+    @Test
+    void aFolderThatWasRestoredElsewhereIsTheClustersOwnFromThenOn() throws IOException {
+        up(1);
+        succeed(cluster, "cluster", "down");
+        Folders.copy(cluster, copy);
+        succeed(copy, "cluster", "up");
+        succeed(copy, "cluster", "down");
+        Folders.delete(copy.resolve("node-0/data"));
+
+        assertThat(succeed(copy, "cluster", "recover").out()).contains("made a new control group");
     }
 
     @Test

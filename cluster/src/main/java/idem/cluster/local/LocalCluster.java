@@ -18,6 +18,9 @@ import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -53,6 +56,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final int TRIPS_TO_START = 100;
 
     private static final Duration POLL = Duration.ofMillis(10);
+    private static final int PROBE_TIMEOUT_MS = 1_000;
     private static final String FOUNDED = "founded";
 
     /** A thousand JVMs that start at once are all too slow to answer each other. */
@@ -115,7 +119,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
             var cluster = new LocalCluster(folder, false, options, lifetime);
-            return hasBeenUp(folder) ? cluster.startAsMany(onFailure) : cluster.startAll();
+            return hasBeenUp(folder) || cluster.isOnlyACopy() ? cluster.startAsMany(onFailure) : cluster.startAll();
         }
     }
 
@@ -178,6 +182,7 @@ public final class LocalCluster implements AutoCloseable {
             }
             List<String> failures = cluster.launchEach();
             cluster.leaveRunning();
+            cluster.stampAsOwn();
             return failures;
         }
     }
@@ -279,14 +284,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAsMany(Consumer<String> onFailure) throws IOException, InterruptedException {
         try {
-            List<String> failures = launchEach();
-            if (failures.isEmpty()) {
-                try {
-                    awaitJoined(nodes, ClusterStatus::settled);
-                } catch (IOException e) {
-                    failures.add(String.valueOf(e.getMessage()));
-                }
-            }
+            List<String> failures = isOnlyACopy() ? launchThoseWithData() : launchAndJoin();
             if (!failures.isEmpty()
                     && nodes.stream().allMatch(node -> node.process().isEmpty())) {
                 throw new IOException(failures.getFirst());
@@ -297,6 +295,52 @@ public final class LocalCluster implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    private List<String> launchAndJoin() throws IOException, InterruptedException {
+        List<String> failures = launchEach();
+        stampAsOwn();
+        if (failures.isEmpty()) {
+            try {
+                awaitJoined(nodes, ClusterStatus::settled);
+            } catch (IOException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+        }
+        return failures;
+    }
+
+    /** A copy may have added nodes of its own. Returns why the others were not started, first. */
+    private List<String> launchThoseWithData() throws IOException, InterruptedException {
+        List<LocalNode> own = nodes.stream().filter(LocalNode::hasData).toList();
+        String taken = config.founders().stream()
+                .filter(LocalCluster::answersAt)
+                .findFirst()
+                .map(address -> " (and its nodes can't listen on " + address + ", which is in use)")
+                .orElse("");
+        List<String> failures = new ArrayList<>();
+        failures.add(
+                own.isEmpty()
+                        ? withoutData() + taken
+                        : folder
+                                + " is a copy without any founder's data, so only the nodes that have data there were started");
+        failures.addAll(
+                launchEach(own.stream().filter(node -> node.process().isEmpty()).toList()));
+        return failures;
+    }
+
+    private static boolean answersAt(Address address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), PROBE_TIMEOUT_MS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private String withoutData() {
+        return folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
+                + " the nodes where their data is, or make another cluster in a new folder";
     }
 
     /** Starts the nodes that are down, and returns why each that did not start failed to. */
@@ -330,8 +374,28 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Empty nodes that were started from a client's copy would take the true ones' ports. */
     private boolean isOnlyACopy() throws IOException {
-        return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && Files.exists(node.data()))
-                && !FolderStamp.isIn(Files.readString(folder.resolve(FOUNDED)), folder);
+        return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && node.hasData())
+                && !isStampedAsOwn()
+                && !FoundingRight.isHeldBy(folder);
+    }
+
+    private boolean isStampedAsOwn() throws IOException {
+        return isMarkedAsFounded(folder)
+                && FolderStamp.isIn(Files.readString(folder.resolve(FOUNDED), StandardCharsets.ISO_8859_1), folder);
+    }
+
+    /** A folder that has been restored or moved elsewhere is the cluster's own once its founders have run there. */
+    private void stampAsOwn() {
+        try {
+            if (!isStampedAsOwn()
+                    && nodes.stream()
+                            .anyMatch(node -> config.founders().contains(node.address())
+                                    && node.process().isPresent())) {
+                Files.writeString(folder.resolve(FOUNDED), "\n" + FolderStamp.of(folder), StandardOpenOption.APPEND);
+            }
+        } catch (IOException _) {
+            // The stamp matters only if every founder's data is lost before the next start, so the nodes stay up.
+        }
     }
 
     /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
@@ -355,8 +419,7 @@ public final class LocalCluster implements AutoCloseable {
                 Node.format(config, node.address(), node.data());
             }
         } else if (nodes.stream().noneMatch(node -> Files.exists(node.data()))) {
-            throw new IOException(folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
-                    + " the nodes where their data is, or make another cluster in a new folder");
+            throw new IOException(withoutData());
         }
         if (!Files.exists(mark)) {
             Files.writeString(mark, FolderStamp.of(folder), StandardOpenOption.CREATE, StandardOpenOption.SYNC);

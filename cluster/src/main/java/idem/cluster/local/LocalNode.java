@@ -1,6 +1,7 @@
 package idem.cluster.local;
 
 import idem.cluster.node.Crowding;
+import idem.cluster.node.DiskReader;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.FolderStamp;
@@ -53,6 +54,10 @@ public final class LocalNode {
 
     public Path data() {
         return files.data();
+    }
+
+    boolean hasData() {
+        return new DiskReader(files.data()).isDataFolder();
     }
 
     /** Returns the file to which all of its lives have written. */
