@@ -6,15 +6,21 @@ import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.FoundingRight;
 import idem.cluster.transport.Reach;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,7 +83,8 @@ final class NodeCommand extends Subcommand {
             stderr().println("listening on " + address);
             node.warmUp(Duration.ofSeconds(warmUpS));
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, node));
-            throw CommandException.badUsage(node.refusal().join());
+            String why = node.refusal().join();
+            throw node.hasFailedToRestart() ? CommandException.runFailed(why) : CommandException.badUsage(why);
         }
     }
 
@@ -89,15 +96,31 @@ final class NodeCommand extends Subcommand {
             throw CommandException.badUsage(
                     own + " is not among the addresses given to `idem cluster init`; leave out --found to join");
         }
-        if (found) {
-            Node.format(config, own, data);
-            FoundingRight.useUp(cluster.folder());
-        }
         try {
+            if (found) {
+                Node.format(config, own, data);
+                FoundingRight.useUp(cluster.folder());
+            }
             return NodeRunner.start(settings);
         } catch (AddressUnavailableException e) {
             throw CommandException.runFailed(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            if (isMistake(e)) {
+                throw e;
+            }
+            throw CommandException.runFailed(
+                    Errors.describe(e) + "; start the node again once " + data + " has room and its disk is well");
         }
+    }
+
+    /** A supervisor does not start a node again after bad usage, so a disk that is full or failing must not pass for that. */
+    private boolean isMistake(IOException failure) {
+        return switch (failure) {
+            case BadSetupException _, BindException _, AccessDeniedException _ -> true;
+            default ->
+                Stream.iterate(data.toAbsolutePath(), Objects::nonNull, Path::getParent)
+                        .anyMatch(path -> Files.exists(path) && !Files.isDirectory(path));
+        };
     }
 
     /** A node that has belonged to the cluster is set up rightly, whatever now answers at the founders' addresses. */

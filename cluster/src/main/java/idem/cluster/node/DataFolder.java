@@ -6,6 +6,7 @@ import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.store.LastingFiles;
+import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
@@ -66,7 +67,8 @@ final class DataFolder implements AutoCloseable {
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) {
-                throw new IOException(root + " is in use by another node; stop that one, or choose another folder");
+                throw new BadSetupException(
+                        root + " is in use by another node; stop that one, or choose another folder");
             }
             this.identity = identify(config.id().hashCode());
             FolderFormat.takeOver(root);
@@ -196,7 +198,8 @@ final class DataFolder implements AutoCloseable {
             return write(new Identity(Secrets.draw(), cluster, 0));
         }
         if (found.cluster() != cluster) {
-            throw new IOException(root + " belongs to another cluster; choose another folder, or delete this one");
+            throw new BadSetupException(
+                    root + " belongs to another cluster; choose another folder, or delete this one");
         }
         FolderFormat.mend(root);
         return found;

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.transport.BadSetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +106,7 @@ public final class FolderFormat {
     }
 
     static IOException refusal(Path root, int format) {
-        return new IOException(root + " was written by another build of Idem, in "
+        return new BadSetupException(root + " was written by another build of Idem, in "
                 + (format == UNNUMBERED ? "a format that has no number" : "format " + format)
                 + ", and this one uses format " + CURRENT + "; nothing in it was changed, so use that build to fetch"
                 + " its results, or try `idem results --data`, and start a new cluster in other folders");

@@ -26,6 +26,7 @@ public final class NodeRunner implements AutoCloseable {
     private final NodeSettings settings;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private @Nullable Node node;
+    private volatile boolean failedToRestart;
 
     private NodeRunner(NodeSettings settings) {
         this.settings = settings;
@@ -54,6 +55,11 @@ public final class NodeRunner implements AutoCloseable {
     /** Completes, with the reason, if the node can't go on. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return refusal;
+    }
+
+    /** Says whether the {@link #refusal} is for a restart that failed, which another process may well manage. */
+    public boolean hasFailedToRestart() {
+        return failedToRestart;
     }
 
     /** Says whether the node's folder has been admitted to the cluster, in this process's life or an earlier one. */
@@ -98,6 +104,7 @@ public final class NodeRunner implements AutoCloseable {
             }
             startNode();
         } catch (IOException | RuntimeException e) {
+            failedToRestart = true;
             refusal.complete(why + ", but it could not (" + e.getMessage() + "); mend that, and start it again");
         }
     }

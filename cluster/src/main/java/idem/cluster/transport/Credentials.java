@@ -55,7 +55,8 @@ public record Credentials(Path key, Path certificate) {
         Credentials credentials = in(folder);
         for (Path file : List.of(credentials.key, credentials.certificate)) {
             if (!Files.isReadable(file)) {
-                throw new IOException(file + " can't be read; copy the whole folder that `idem cluster init` wrote");
+                throw new BadSetupException(
+                        file + " can't be read; copy the whole folder that `idem cluster init` wrote");
             }
         }
         return credentials;
@@ -81,7 +82,8 @@ public record Credentials(Path key, Path certificate) {
                     .protocols("TLSv1.3")
                     .build();
         } catch (IllegalArgumentException | SSLException e) {
-            throw new IOException(key + " or " + certificate + " is damaged; copy both again from another machine", e);
+            throw new BadSetupException(
+                    key + " or " + certificate + " is damaged; copy both again from another machine", e);
         }
     }
 

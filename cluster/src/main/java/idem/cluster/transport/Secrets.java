@@ -43,13 +43,13 @@ public final class Secrets {
         Set<PosixFilePermission> modes = Files.getPosixFilePermissions(folder);
         if (modes.retainAll(OWNERS)) {
             if (((int) Files.getAttribute(folder, "unix:mode") & STICKY) != 0) {
-                throw new IOException(
+                throw new BadSetupException(
                         folder + " is shared by this machine's users; name a folder of its own inside it");
             }
             try {
                 Files.setPosixFilePermissions(folder, modes);
             } catch (FileSystemException e) {
-                throw new IOException(
+                throw new BadSetupException(
                         "other users can enter " + folder + ", and that can't be changed (" + e.getReason()
                                 + "); name a folder that belongs to this user",
                         e);
