@@ -213,6 +213,21 @@ class LocalFolderTest {
     }
 
     @Test
+    void soDoesOneThatWasRemovedWithACopyOfTheFolder() throws IOException {
+        up(2);
+        Address removed = LocalRoll.members(cluster).getLast();
+        Files.createDirectory(copy);
+        Files.copy(cluster.resolve("cluster.properties"), copy.resolve("cluster.properties"));
+        succeed(copy, "cluster", "remove", removed);
+        String record = Files.readString(cluster.resolve("node-1/process"));
+        ProcessHandle.of(Long.parseLong(record.substring(0, record.indexOf(' '))))
+                .ifPresent(process -> process.onExit().join());
+
+        assertThat(succeed(cluster, "cluster", "up").out()).contains("(nodes: 1)");
+        assertThat(LocalRoll.members(cluster)).doesNotContain(removed);
+    }
+
+    @Test
     void theLastFoundersThatAreUpCanNotBeRemoved() throws Exception {
         up(3);
         String record = Files.readString(cluster.resolve("node-0/process"));

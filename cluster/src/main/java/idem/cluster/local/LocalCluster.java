@@ -4,6 +4,7 @@ import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Standing;
 import idem.cluster.node.FolderFormat;
 import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
@@ -56,6 +57,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final int TRIPS_TO_START = 100;
 
     private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
     private static final int PROBE_TIMEOUT_MS = 1_000;
     private static final String FOUNDED = "founded";
 
@@ -307,7 +309,39 @@ public final class LocalCluster implements AutoCloseable {
                 failures.add(String.valueOf(e.getMessage()));
             }
         }
-        return failures;
+        return !failures.isEmpty() && strikeOffRemoved() ? launchAndJoin() : failures;
+    }
+
+    /** Forgets the nodes that have been turned away since they were removed with a copy of the folder. Says whether there were any. */
+    private boolean strikeOffRemoved() throws IOException {
+        List<LocalNode> stopped = nodes.stream()
+                .filter(node -> node.process().isEmpty() && node.hasListened())
+                .toList();
+        if (stopped.isEmpty() || nodes.stream().allMatch(node -> node.process().isEmpty())) {
+            return false;
+        }
+        List<LocalNode> removed;
+        try (ClusterClient client = ClusterClient.connect(config, ELECTION_PATIENCE)) {
+            ClusterStatus status = client.status();
+            removed = stopped.stream()
+                    .filter(node -> wasRemoved(node.address(), status))
+                    .toList();
+        } catch (ClusterException noLeader) {
+            return false;
+        }
+        for (LocalNode node : removed) {
+            LocalRoll.strikeOff(folder, node.address());
+        }
+        return nodes.removeAll(removed);
+    }
+
+    /** An empty disk may have joined at the address since. */
+    private static boolean wasRemoved(Address address, ClusterStatus status) {
+        List<Standing> disks = status.nodes().stream()
+                .filter(node -> node.address().equals(address))
+                .map(NodeRecord::standing)
+                .toList();
+        return disks.contains(Standing.REMOVED) && disks.stream().allMatch(Standing::isRetired);
     }
 
     /** A copy may have added nodes of its own. Returns why the others were not started, first. */
