@@ -324,6 +324,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dashboard-and-client-give-stale-answers](bug-dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
 - [full-disk-keeps-a-node-down](bug-full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
 - [up-fails-after-a-remove-from-a-copy](bug-up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
+- [unread-input-must-fit-the-heap](bug-unread-input-must-fit-the-heap.md): An input file that the program never read had to fit in the heap.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [stall-waits-for-a-quiet-run](bug-stall-waits-for-a-quiet-run.md): A stall of flow control lasts for as long as any other object works.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.

@@ -18,6 +18,7 @@ An independent review of `1aa4a72` listed what it had seen once, or only suspect
 | Answers that were not plain Java's; values that can't travel; absent types | [Here](bug-rewrites-differ-from-java-unlisted.md), [here](bug-check-accepts-what-cannot-travel.md) and [here](bug-library-declares-an-absent-type.md) |
 | The Hijrah calendar's tables | [Here](bug-currency-symbol-race.md) |
 | The order of a class path; tables that `oasis` ignored; a pipe among the inputs | [Here](bug-class-path-unlike-java.md), [here](bug-oasis-takes-amounts-for-ratios.md) and [here](bug-unreadable-input-link-dropped.md) |
+| An input file that was read whole to be hashed | [Here](bug-unread-input-must-fit-the-heap.md) |
 | An uncommitted end that outranks a committed one | `RunListing` prefers a confirmed end with as many results. |
 
 ## Proved
@@ -39,4 +40,4 @@ A tester's later lead: [a stall is undone only in a quiet run](bug-stall-waits-f
 
 ## Limits, by reading
 None of these was staged again. Each would end in an error or cost time, and give no wrong answer: a chain of 50,000 children needs gigabytes for their names; a shard's checkpoint holds at most 2 GiB of new bytes;
-an input file is read whole to be hashed; a call of the JDK that never returns keeps its thread; and a checkpoint's age shows as 0 while no node with shards answers.
+a call of the JDK that never returns keeps its thread; and a checkpoint's age shows as 0 while no node with shards answers.

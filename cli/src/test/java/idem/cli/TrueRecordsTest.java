@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,18 @@ class TrueRecordsTest {
         Shell ran = inAProcess("LC_ALL=C idem reference echo.jar --input input --out out");
         assertThat(ran.exitCode()).as(ran.output()).isZero();
         assertThat(Files.readString(out.resolve("name.txt"))).isEqualTo("z\u00fcrich.csv");
+    }
+
+    @Test
+    void aFileThatTheProgramDoesNotReadNeedNotFitInTheHeap() throws Exception {
+        Files.writeString(input.resolve("rates.csv"), "40");
+        try (var unread = new RandomAccessFile(input.resolve("unread").toFile(), "rw")) {
+            unread.setLength(100 << 20);
+        }
+        Shell ran = inAProcess("JAVA_TOOL_OPTIONS=-Xmx80m idem reference echo.jar --input input --out out");
+        assertThat(ran.exitCode()).as(ran.output()).isZero();
+        assertThat(new ManifestOption().load(out).provenance().inputs())
+                .containsEntry("unread", "20492a4d0d84f8beb1767f6616229f85d44c2827b64bdbfb260ee12fa1109e0e");
     }
 
     @Test

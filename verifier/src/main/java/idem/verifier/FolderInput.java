@@ -25,6 +25,12 @@ import java.util.stream.Stream;
  * read as UTF-8, whatever the locale.
  */
 public final class FolderInput implements Input {
+    /** Makes something of a file's content. */
+    @FunctionalInterface
+    public interface Reading<T> {
+        T from(Path file) throws IOException;
+    }
+
     private static final long MAX_FILE_BYTES = Integer.MAX_VALUE - 8;
 
     private final Map<String, Path> paths = new TreeMap<>();
@@ -72,6 +78,11 @@ public final class FolderInput implements Input {
 
     @Override
     public byte[] bytes(String file) {
+        return read(file, Files::readAllBytes);
+    }
+
+    /** Reads a file in some other way than {@link #bytes} does, and fails as that would. */
+    public <T> T read(String file, Reading<T> reading) {
         Path path = paths.get(file);
         if (path == null) {
             throw new InvalidInputException(file, "no such file in the input");
@@ -80,7 +91,7 @@ public final class FolderInput implements Input {
             if (Files.size(path) > MAX_FILE_BYTES) {
                 throw new InvalidInputException(file, "is larger than 2 GiB; split it");
             }
-            return Files.readAllBytes(path);
+            return reading.from(path);
         } catch (IOException e) {
             // Not an InvalidInputException, which a program may catch: the disk's mood must not shape the graph.
             throw new UncheckedIOException(file + ": can't be read (" + e + ")", e);

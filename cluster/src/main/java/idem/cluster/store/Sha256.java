@@ -23,7 +23,8 @@ public final class Sha256 {
         return HexFormat.of().formatHex(all.digest());
     }
 
-    static String of(Path file) throws IOException {
+    /** Reads a little at a time. */
+    public static String of(Path file) throws IOException {
         MessageDigest digest = digest();
         byte[] buffer = new byte[32 << 10];
         try (InputStream in = Files.newInputStream(file)) {
