@@ -331,6 +331,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](bug-stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
+- [dashboard-and-client-give-stale-answers](bug-dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
+- [full-disk-keeps-a-node-down](bug-full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
+- [up-fails-after-a-remove-from-a-copy](bug-up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
+- [unread-input-must-fit-the-heap](bug-unread-input-must-fit-the-heap.md): An input file that the program never read had to fit in the heap.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [stall-waits-for-a-quiet-run](bug-stall-waits-for-a-quiet-run.md): A stall of flow control lasts for as long as any other object works.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
@@ -364,7 +368,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-in-a-clients-folder-founds-again](bug-up-in-a-clients-folder-founds-again.md): `cluster up` on a client's copy of the folder began a second history.
 - [up-kills-a-drained-node](bug-up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](bug-up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
-- [up-then-recover-in-a-copy-founds-again](bug-up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy found an empty cluster.
+- [up-then-recover-in-a-copy-founds-again](bug-up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
 - [valid-jar-called-damaged](bug-valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.

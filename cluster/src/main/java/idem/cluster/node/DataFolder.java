@@ -12,6 +12,7 @@ import idem.cluster.protocol.DiskHistory;
 import idem.cluster.protocol.Mark;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.LastingFiles;
+import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
@@ -76,7 +77,8 @@ final class DataFolder implements AutoCloseable {
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) {
-                throw new IOException(root + " is in use by another node; stop that one, or choose another folder");
+                throw new BadSetupException(
+                        root + " is in use by another node; stop that one, or choose another folder");
             }
             this.identity = identify(config.id().hashCode());
             FolderFormat.takeOver(root);
@@ -238,7 +240,8 @@ final class DataFolder implements AutoCloseable {
             return write(new Identity(Secrets.draw(), cluster, 0));
         }
         if (found.cluster() != cluster) {
-            throw new IOException(root + " belongs to another cluster; choose another folder, or delete this one");
+            throw new BadSetupException(
+                    root + " belongs to another cluster; choose another folder, or delete this one");
         }
         FolderFormat.mend(root);
         return found;
