@@ -191,6 +191,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-compresses-the-sign-bit-wrongly](bug-jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-folds-a-range-test-wrongly](bug-jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
 - [jit-joins-the-wrong-strings](bug-jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
+- [jit-reads-an-array-after-it-has-changed](bug-jit-reads-an-array-after-it-has-changed.md): A hash, a comparison or a copy of an array saw a later store.
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.

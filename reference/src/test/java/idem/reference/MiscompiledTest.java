@@ -180,6 +180,38 @@ class MiscompiledTest {
         }
     }
 
+    /** Each of these reads an array through an intrinsic, and then changes it. */
+    public static final class HotReads extends Scenario {
+        @Override
+        public Object compute() {
+            int[] wrong = new int[3];
+            for (int i = 0; i < 300_000; i++) {
+                wrong[0] += hash(new int[] {i, 0}) == 31 * (31 + i) ? 0 : 1;
+                wrong[1] += matches(new char[] {'a', 'b'}, new char[] {'a', 'b'}) ? 0 : 1;
+                wrong[2] += first(new StringBuilder("abc"), new char[3]) == 'a' ? 0 : 1;
+            }
+            return Arrays.toString(wrong);
+        }
+
+        private static int hash(int[] state) {
+            int hash = Arrays.hashCode(state);
+            state[0]++;
+            return hash;
+        }
+
+        private static boolean matches(char[] code, char[] wanted) {
+            boolean same = Arrays.equals(code, wanted);
+            code[0] = '-';
+            return same;
+        }
+
+        private static char first(StringBuilder text, char[] copy) {
+            text.getChars(0, copy.length, copy, 0);
+            text.setCharAt(0, '-');
+            return copy[0];
+        }
+    }
+
     @Test
     void hotCodeGivesWhatColdCodeDoesInAJvmWithTheUsualSettings() throws Exception {
         assertAnswer(Hot.class, "rotated true, shifted true, compressed true");
@@ -198,6 +230,11 @@ class MiscompiledTest {
     @Test
     void aCloneHasTheFieldsOfItsOriginal() throws Exception {
         assertAnswer(HotClones.class, "0 wrong");
+    }
+
+    @Test
+    void aReadOfAnArraySeesNoLaterStore() throws Exception {
+        assertAnswer(HotReads.class, "[0, 0, 0]");
     }
 
     private static void assertAnswer(Class<? extends Scenario> program, String answer) throws Exception {

@@ -90,6 +90,9 @@ public final class JvmSettings {
                 remedies.add("with " + option(flag, value));
             }
         });
+        if (!Intrinsics.turnOff()) {
+            remedies.add("with -XX:+UnlockDiagnosticVMOptions " + Intrinsics.OPTION);
+        }
         for (String property : PROPERTIES) {
             if (System.getProperty(property) != null) {
                 remedies.add("without -D" + property);

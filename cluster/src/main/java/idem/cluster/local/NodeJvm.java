@@ -34,6 +34,8 @@ public final class NodeJvm {
             "-XX:-UseSuperWord",
             "-XX:-OptimizeStringConcat",
             "-XX:ArrayCopyLoadStoreMaxElem=0",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:DisableIntrinsic=_equalsC,_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray",
             "--sun-misc-unsafe-memory-access=allow",
             "--enable-native-access=ALL-UNNAMED");
 

@@ -1,0 +1,15 @@
+# A hash, a comparison or a copy of an array saw a later store
+
+**Found by** a tester of the core. The copy was found by following the cause.
+
+**How it showed.** `same = Arrays.equals(code, wanted); code[0] = '-';` found no `char[]` equal once it was hot, and `Arrays.hashCode(state); state[0]++;` gave other hashes in every run, with exit code 0.
+`StringBuilder.getChars` likewise copied a character that `setCharAt` wrote after it.
+
+**Cause.** Some intrinsics of the optimizing compiler of JDK 25.0.3 misstate the memory that they read, so a later store may be moved in front of them (JDK-8373591).
+
+**Fix.** Those three are off, and so are the three that copy from chars to bytes, which are built in the same way but were not seen to fail. The launcher and the nodes' options say so.
+Any other JVM is given a compiler directive (`Intrinsics`), or is refused if that can't be done. A rewrite would not have reached the JDK's own callers.
+
+**Test.** `MiscompiledTest.aReadOfAnArraySeesNoLaterStore`.
+
+**Cost.** Those operations take plain loops, also in the engine, which matters for long strings and arrays. See [the costs](costs-of-the-fixes.md).

@@ -1,0 +1,53 @@
+package idem.verifier;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.management.JMException;
+import javax.management.JMRuntimeException;
+import javax.management.ObjectName;
+
+/**
+ * The intrinsics that the optimizing compiler of Java 25 must not use. Each reads an array without saying so rightly, and
+ * may then see a store that comes after it.
+ */
+final class Intrinsics {
+    private static final String UNSOUND =
+            "_equalsC,_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray";
+
+    /** It needs {@code -XX:+UnlockDiagnosticVMOptions} in front of it. */
+    static final String OPTION = "-XX:DisableIntrinsic=" + UNSOUND;
+
+    private static boolean off =
+            ManagementFactory.getRuntimeMXBean().getInputArguments().contains(OPTION);
+
+    private Intrinsics() {}
+
+    /** Turns them off unless the JVM was started so, and says whether they are off. */
+    static synchronized boolean turnOff() {
+        off = off || addDirective();
+        return off;
+    }
+
+    /** A running compiler takes its directives only from a file. */
+    private static boolean addDirective() {
+        try {
+            Path file = Files.createTempFile("idem-directive", ".json");
+            try {
+                Files.writeString(file, "[{match: \"*.*\", c2: {DisableIntrinsic: \"" + UNSOUND + "\"}}]");
+                Object answer = ManagementFactory.getPlatformMBeanServer()
+                        .invoke(
+                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                                "compilerDirectivesAdd",
+                                new Object[] {new String[] {"\"" + file + "\""}},
+                                new String[] {String[].class.getName()});
+                return String.valueOf(answer).contains("directives added");
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException | JMException | JMRuntimeException _) {
+            return false;
+        }
+    }
+}
