@@ -8,7 +8,7 @@
 **Cause.** Some intrinsics of the optimizing compiler of JDK 25.0.3 misstate the memory that they read, so a later store may be moved in front of them (JDK-8373591).
 
 **Fix.** Those three are off, and so are the three that copy from chars to bytes, which are built in the same way but were not seen to fail. The launcher and the nodes' options say so.
-Any other JVM is given a compiler directive (`Intrinsics`), or is refused if that can't be done. A rewrite would not have reached the JDK's own callers.
+In any other JVM, `Intrinsics` sets the flag and has the compiler read it again, or refuses the JVM. A directive that only named them had no effect. A rewrite would not have reached the JDK's own callers.
 
 **Test.** `MiscompiledTest.aReadOfAnArraySeesNoLaterStore`.
 

@@ -3,6 +3,7 @@ package idem.verifier;
 import static java.lang.invoke.MethodType.methodType;
 
 import idem.verifier.heap.RawFields;
+import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
 
@@ -21,7 +22,8 @@ final class HotSpotFlags {
     /** Clears the first byte of a flag, if this JVM lets it be found. That turns off a boolean, or a small limit. */
     static void turnOff(String flag) {
         try {
-            new HotSpotFlags().clear(flag);
+            HotSpotFlags flags = new HotSpotFlags();
+            flags.putByte.invokeExact(flags.addressOf(flag), (byte) 0);
         } catch (Error e) {
             throw e;
         } catch (Throwable _) {
@@ -29,7 +31,31 @@ final class HotSpotFlags {
         }
     }
 
-    private void clear(String name) throws Throwable {
+    /** Adds an item to a flag that is a list, and says whether this JVM let it be found. */
+    static boolean addTo(String flag, String item) {
+        try {
+            new HotSpotFlags().append(flag, item);
+            return true;
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable _) {
+            return false;
+        }
+    }
+
+    /** The new text is the JVM's from then on, and is never freed. */
+    private void append(String flag, String item) throws Throwable {
+        long address = addressOf(flag);
+        var items = new StringBuilder();
+        for (long old = read(address); old != 0 && (byte) getByte.invokeExact(old) != 0; old++) {
+            items.append((char) (byte) getByte.invokeExact(old));
+        }
+        items.append(items.isEmpty() ? "" : ",").append(item);
+        long text = Arena.global().allocateFrom(items.toString()).address();
+        RawFields.unsafe("putLong", void.class, long.class, long.class).invokeExact(address, text);
+    }
+
+    private long addressOf(String name) throws Throwable {
         long first = read(read(field("flags") + exported("gHotSpotVMStructEntryAddressOffset")));
         int count = (int) getInt.invokeExact(read(field("numFlags") + exported("gHotSpotVMStructEntryAddressOffset")));
         long size = read(entry("Type", "JVMFlag", "TypeName", "JVMFlag") + exported("gHotSpotVMTypeEntrySizeOffset"));
@@ -37,8 +63,7 @@ final class HotSpotFlags {
         long addressOffset = read(field("_addr") + exported("gHotSpotVMStructEntryOffsetOffset"));
         for (long flag = first; flag < first + count * size; flag += size) {
             if (spells(read(flag + nameOffset), name)) {
-                putByte.invokeExact(read(flag + addressOffset), (byte) 0);
-                return;
+                return read(flag + addressOffset);
             }
         }
         throw new NoSuchFieldException(name);

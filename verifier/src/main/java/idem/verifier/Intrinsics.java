@@ -1,5 +1,6 @@
 package idem.verifier;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -20,22 +21,31 @@ final class Intrinsics {
     static final String OPTION = "-XX:DisableIntrinsic=" + UNSOUND;
 
     private static boolean off =
-            ManagementFactory.getRuntimeMXBean().getInputArguments().contains(OPTION);
+            ManagementFactory.getRuntimeMXBean().getInputArguments().contains(OPTION) || lacksThatCompiler();
 
     private Intrinsics() {}
 
     /** Turns them off unless the JVM was started so, and says whether they are off. */
     static synchronized boolean turnOff() {
-        off = off || addDirective();
+        off = off || (HotSpotFlags.addTo("DisableIntrinsic", UNSOUND) && addDirective());
         return off;
     }
 
-    /** A running compiler takes its directives only from a file. */
+    private static boolean lacksThatCompiler() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        return Boolean.parseBoolean(jvm.getVMOption("TieredCompilation").getValue())
+                && !jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
+    }
+
+    /**
+     * The compiler reads the flag only as it makes a directive, and passes over a directive's own list. So it is given a new
+     * one for every method, which it takes only from a file.
+     */
     private static boolean addDirective() {
         try {
             Path file = Files.createTempFile("idem-directive", ".json");
             try {
-                Files.writeString(file, "[{match: \"*.*\", c2: {DisableIntrinsic: \"" + UNSOUND + "\"}}]");
+                Files.writeString(file, "[{match: \"*.*\", c2: {Enable: true}}]");
                 Object answer = ManagementFactory.getPlatformMBeanServer()
                         .invoke(
                                 new ObjectName("com.sun.management:type=DiagnosticCommand"),

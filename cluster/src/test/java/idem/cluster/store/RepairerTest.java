@@ -182,11 +182,11 @@ class RepairerTest {
         BlobRef last = List.copyOf(shelves.named.values()).getLast();
         try (BlobClient client = new BlobClient(shelves.client, shelves)) {
             shelves.named.put(
-                    last.sha256(), client.putLasting(bytes((int) last.size())).get());
+                    last.sha256(), client.putLasting(bytes(last.size())).get());
             shelves.retired.remove(1);
             for (BlobRef blob : shelves.named.values()) {
                 if (!blob.sha256().equals(last.sha256())) {
-                    client.putLasting(bytes((int) blob.size())).get();
+                    client.putLasting(bytes(blob.size())).get();
                 }
             }
         }
