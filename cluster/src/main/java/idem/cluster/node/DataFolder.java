@@ -27,6 +27,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -140,8 +141,8 @@ final class DataFolder implements AutoCloseable {
         return blobsIn(root);
     }
 
-    BlobFolder openBlobs() throws IOException {
-        var opened = new BlobFolder(blobs(), System::nanoTime);
+    BlobFolder openBlobs(LongSupplier nanoClock) throws IOException {
+        var opened = new BlobFolder(blobs(), nanoClock);
         blobsOpened = true;
         return opened;
     }

@@ -317,7 +317,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public Volume openVolume() throws IOException {
-            return data.openBlobs();
+            return data.openBlobs(System::nanoTime);
         }
 
         /** One at a time, since each may need much memory. */
