@@ -39,14 +39,16 @@ public record DiskReader(Path root) {
         if (!known && !(format == FolderFormat.UNNUMBERED && ResultIndex.isInThisFormat(DataFolder.indexIn(root)))) {
             throw FolderFormat.refusal(root, format);
         }
+        Path mark = DataFolder.markIn(root);
+        List<SeatArchive> seats =
+                known ? SeatArchive.readAll(DataFolder.controlIn(root), SeatFolders.markIn(mark)) : List.of();
         List<String> unreadable = new ArrayList<>();
+        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         List<RunListing> stranded = new ArrayList<>();
-        // The mark is read after the index, so that it is not behind the ends that the index gives.
+        // The index comes after the seats, whose runs may be moving into it, and the mark again after the ends that it
+        // gives.
         List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), unreadable::add, stranded::add)
                 .toList();
-        Mark mark = known ? SeatFolders.markIn(DataFolder.markIn(root)) : Mark.NONE;
-        List<SeatArchive> seats = known ? SeatArchive.readAll(DataFolder.controlIn(root), mark) : List.of();
-        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         return new DiskContents(
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
                 hashes(unreadable),
@@ -54,7 +56,7 @@ public record DiskReader(Path root) {
                 seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
                 unreadable,
                 stranded,
-                known ? history(mark, seats, indexed) : DiskHistory.UNKNOWN,
+                known ? history(SeatFolders.markIn(mark), seats, indexed) : DiskHistory.UNKNOWN,
                 DataFolder.historiesIn(root).departures());
     }
 

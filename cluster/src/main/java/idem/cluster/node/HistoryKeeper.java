@@ -52,7 +52,7 @@ final class HistoryKeeper implements AutoCloseable {
         return departures.stream().map(Departure::history).toList();
     }
 
-    /** It never blocks. What fails is tried again with the next view. */
+    /** It never blocks. A voter that does not answer is asked again with the next view. */
     void viewed(View view) {
         Lineage lineage = view.lineage();
         if (lineage.reigns().size() > 1 && notedDraw.getAndSet(lineage.latestDraw()) != lineage.latestDraw()) {
