@@ -286,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-trusts-a-rotten-copy](bug-remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-node-keeps-its-seat](bug-removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [renumbered-run-is-called-lost](bug-renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
+- [repair-slows-with-the-results](bug-repair-slows-with-the-results.md): Repair takes a time that grows with the square of the number of results.
 - [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.

@@ -1,6 +1,6 @@
 # Suspicions about saved data that have no entry of their own
 
-An independent review listed what it had seen once, or suspected by reading. These were judged by reading the code, and none has a new test.
+An independent review listed what it had seen once, or suspected by reading. These were judged by reading the code. Those that turned out to break a promise link to their entries.
 
 | suspicion | verdict |
 | --- | --- |
@@ -10,7 +10,7 @@ An independent review listed what it had seen once, or suspected by reading. The
 | An error in reading both copies of a small file is taken for its absence. | `identity` and `era` stop the node. A seat with a snapshot but no `voters` counts as lost. A disk without its `mark` only can't contradict others. The sweep fails each of these reads, though one at a time. |
 | After a recovery with one survivor, results are saved on one disk. | That is the rule for a cluster of one, and the report gives the number of voters. Repair makes the other copies as nodes join. |
 | A submission that is sent again across a recovery names holders by old numbers. | `Custody` counts only disks that say that they have the blob, so it is not accepted on the strength of a wrong number. |
-| Repair is quadratic in the number of results. | True, and [left](bug-repair-stops-on-a-large-disk.md). It costs time. |
+| Repair is quadratic in the number of results. | True, and [open](bug-repair-slows-with-the-results.md). It costs time. |
 | `submitted` is not synced. | True, and [fixed](bug-submitted-file-is-not-synced.md) since. |
 | A successor at a removed node's address loses its seat at a mere drain. | True within one term. No seat goes without a majority that serves, and no data is touched. |
 | On a file system that ignores case, two results become one file. | A result is written over nothing, so the second fails with an error. |

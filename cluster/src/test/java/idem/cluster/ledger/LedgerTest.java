@@ -2,7 +2,10 @@ package idem.cluster.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import idem.bugs.OpenBug;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Era;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
@@ -11,14 +14,34 @@ import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.WaitKind;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
     private static final Address HERE = Address.loopback(1000);
+
+    @Test
+    @OpenBug(name = "repair-slows-with-the-results", symptom = "bytes to record one copy")
+    void aCopyCostsLittleToRecordHoweverManyCameBefore() {
+        Map<String, List<Integer>> moved =
+                IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(String::valueOf, List::of));
+        var ledger = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), moved, Pieces.NONE)
+                .apply(new Entry.Move("first", List.of(1)));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        Ledger next = ledger.apply(new Entry.Move("second", List.of(1)));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+                .as("bytes to record one copy")
+                .isLessThan(100_000);
+        assertThat(next.moved()).containsKey("second");
+    }
 
     @Test
     void eachLifeHasANewNumberAndARepeatedJoinDoesNot() {
