@@ -150,6 +150,11 @@ public final class Leadership implements Catalogue {
         coordinators.fail(runTag, why);
     }
 
+    /** See {@link Registrar#ofOtherHistories}. */
+    public List<Address> ofOtherHistories() {
+        return registrar.ofOtherHistories();
+    }
+
     /** Hands a packet to a run's coordinator. May be called from any thread. */
     public void receive(long runTag, int fromNode, byte[] packet) {
         coordinators.receive(runTag, fromNode, packet);

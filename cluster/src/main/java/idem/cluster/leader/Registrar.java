@@ -19,12 +19,14 @@ import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -51,6 +53,7 @@ final class Registrar {
     private final SeatKeeper seats;
     private final Consumer<View> publish;
     private final DistinctLog log = new DistinctLog();
+    private final Set<Address> ofOtherHistories = ConcurrentHashMap.newKeySet();
     private View issued;
     private long reviewedVersion;
     private Map<Long, BlobRef> plans;
@@ -163,6 +166,7 @@ final class Registrar {
         if (mark.isSupersededBy(term.ledger(), draws)) {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
+        ofOtherHistories.add(node);
         CompletableFuture<Ledger> halted = term.ledger().roster().lineage().forkedAt() != null
                 ? term.read()
                 : term.commit(new Entry.TwoHistories(node));
@@ -171,6 +175,11 @@ final class Registrar {
             log.report(answer.why());
             return answer;
         });
+    }
+
+    /** Lists the nodes that would each have halted the group, of which the ledger names one. May be called from any thread. */
+    List<Address> ofOtherHistories() {
+        return List.copyOf(ofOtherHistories);
     }
 
     /** Two nodes on one folder's identity would evict each other for ever. A folder that moved waits for the verdict. */

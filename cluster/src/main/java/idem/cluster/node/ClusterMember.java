@@ -15,6 +15,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.store.BlobStore;
+import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -26,9 +27,11 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,6 +119,14 @@ public final class ClusterMember implements AutoCloseable {
     /** Returns -1 until the node has joined. */
     int disk() {
         return disk;
+    }
+
+    /** Lists the members that this node knows of, and those that it has kept out as the leader of a halted group. */
+    List<Address> knownNodes() {
+        return Stream.concat(
+                        membership.directory().known().stream().map(Disk::address),
+                        Stream.ofNullable(control.leadership()).flatMap(leading -> leading.ofOtherHistories().stream()))
+                .toList();
     }
 
     Optional<Hosts> hosts() {

@@ -15,7 +15,6 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobFolder;
-import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
@@ -222,9 +221,7 @@ public final class Node implements AutoCloseable {
     private Reply inventory(ResultIndex index) {
         try {
             DiskContents onDisk = new DiskReader(settings.data()).contents();
-            List<Address> members = Stream.concat(
-                            onDisk.nodes().stream(),
-                            member.membership().directory().known().stream().map(Disk::address))
+            List<Address> members = Stream.concat(onDisk.nodes().stream(), member.knownNodes().stream())
                     .toList();
             return new Reply.Inventory(
                     new Reply.Whereabouts(transport.era(), member.disk()),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Applicant;
 import idem.cluster.local.Folders;
 import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
@@ -144,6 +145,26 @@ class StrandedResultsTest {
 
             assertThat(cluster.client.results(1)).hasSize(3);
             assertThat(cluster.client.status().behind()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRecoveryFindsTheDisksThatHaltedTheGroupThoughNobodyNamesThem() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address first = restoreBesideAHolder(cluster, true);
+            Address second = cluster.newAddress();
+            cluster.start(List.of(first));
+            InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet);
+            Path voter = cluster.data(cluster.addresses().getFirst());
+            var join =
+                    new Request.Join(new Applicant(1, "second", second, "second", 1), 0, markOf(cluster.data(first)));
+            InProcessCluster.await(() -> cluster.ask(join) instanceof Reply.NotYet);
+
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                assertThat(recovery.survivors().nodes()).contains(first);
+                assertThat(recovery.survivors().silent()).containsExactly(second);
+            }
+            assertThat(new DiskReader(voter).contents().nodes()).contains(first);
         }
     }
 

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * What a seat's files say, read without a server and without changing them. It reads as far as it can, and keeps what
  * came before any damage.
  *
- * @param nodes the addresses of the cluster's members
+ * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
  * @param unreadable the files that could not be read to their ends
  * @param halted whether its group has met another history
@@ -80,11 +80,14 @@ public record SeatArchive(
                                 replay.ledger.runs().stream().map(SeatArchive::unlessUncommitted),
                                 replay.recovered.stream())
                         .flatMap(parts -> parts)),
-                Stream.concat(
+                Stream.of(
                                 replay.ledger.roster().disks().stream()
                                         .filter(node -> !node.standing().isRetired())
                                         .map(NodeRecord::address),
-                                replay.ledger.roster().missed().stream())
+                                replay.ledger.roster().missed().stream(),
+                                Stream.ofNullable(
+                                        replay.ledger.roster().lineage().forkedAt()))
+                        .flatMap(nodes -> nodes)
                         .toList(),
                 replay.ledger.lastRun(),
                 replay.unreadable,
