@@ -272,6 +272,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-in-a-clients-folder-founds-again](bug-recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
 - [recover-in-a-copy-with-a-node-folder-founds-again](bug-recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.
 - [recover-leaves-out-nodes-that-change-era](bug-recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
+- [recover-leaves-out-the-node-that-halted-the-group](bug-recover-leaves-out-the-node-that-halted-the-group.md): A recovery did not ask the running node for which the group had halted.
 - [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
@@ -295,6 +296,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [removed-node-keeps-its-seat](bug-removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [repair-runs-a-node-out-of-memory](bug-repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [renumbered-run-is-called-lost](bug-renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
+- [repair-slows-with-the-results](bug-repair-slows-with-the-results.md): Repair takes a time that grows with the square of the number of results.
 - [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
