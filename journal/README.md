@@ -122,6 +122,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](bug-absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
+- [broken-link-stops-the-founding](bug-broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
 - [callback-ignores-credit](bug-callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](bug-calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.

@@ -52,8 +52,12 @@ final class Reopening {
         return List.copyOf(askedAtNs.keySet());
     }
 
-    /** Makes one survey. It completes when every node has answered, or has had its time. */
-    CompletableFuture<Survey> survey(NodeReport own, @Nullable Address partner) {
+    /**
+     * Makes one survey. It completes when every node has answered, or has had its time.
+     *
+     * @param overdue whether the group has had its time to elect a leader
+     */
+    CompletableFuture<Survey> survey(NodeReport own, @Nullable Address partner, boolean overdue) {
         var survey = new Survey(self, own, partner);
         Stream<Address> named = own.seats().stream()
                 .flatMap(held -> held.report().seating().all().stream())
@@ -62,7 +66,7 @@ final class Reopening {
                 .flatMap(nodes -> nodes)
                 .toList();
         return askTheRest(survey, first, new HashSet<>(Set.of(self)))
-                .thenCompose(_ -> askThroughOthers(survey))
+                .thenCompose(_ -> askThroughOthers(survey, overdue))
                 .thenApply(_ -> withClaims(survey));
     }
 
@@ -87,11 +91,11 @@ final class Reopening {
         return ask(survey, rest, List::of).thenCompose(_ -> askTheRest(survey, survey.silent(), asked));
     }
 
-    /** A node may be silent only because the link to it is broken. */
-    private CompletableFuture<Void> askThroughOthers(Survey survey) {
+    /** A node may be silent only because the link to it is broken. A founder is at first more likely to be still starting. */
+    private CompletableFuture<Void> askThroughOthers(Survey survey, boolean overdue) {
         List<Address> others =
                 survey.answered().stream().filter(node -> !node.equals(self)).toList();
-        return (survey.floor().isPresent() && survey.movedFellow().isEmpty()) || survey.isOfNewGroup()
+        return (survey.floor().isPresent() && survey.movedFellow().isEmpty()) || (survey.isOfNewGroup() && !overdue)
                 ? CompletableFuture.completedFuture(null)
                 : ask(survey, survey.silent(), _ -> others);
     }

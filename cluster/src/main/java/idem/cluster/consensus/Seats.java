@@ -320,7 +320,7 @@ public final class Seats implements AutoCloseable {
             Map<HeldSeat, Fence> fences = new LinkedHashMap<>();
             held.values().forEach(seat -> fences.put(seat, seat.fence()));
             var _ = Tasks.call(this::report, disk.io())
-                    .thenCompose(own -> reopening.survey(own, disk.partner().orElse(null)))
+                    .thenCompose(own -> reopening.survey(own, disk.partner().orElse(null), isLeaderlessFor(PATIENCE)))
                     .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
                             loop.after(forClosedSeat ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.ClusterConfig;
+import idem.testkit.simulation.Conditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,20 @@ class BrokenLinkTest {
         world.boot(restarted);
 
         scene.await("its return", 30, () -> world.history.ledger().roster().lives() > 3);
+    }
+
+    @Test
+    void aClusterIsFoundedThoughOneLinkIsBrokenFromTheStart() {
+        var simulation =
+                new ClusterSimulation(Periods.on(2, 2), Conditions.standard(3), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        world.cut(world.servers.subList(0, 1), world.servers.subList(1, 2), seconds(1000));
+
+        var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+
+        assertThat(simulation.holdsWithin(seconds(120), committed::isDone))
+                .as(COMMITTED)
+                .isTrue();
     }
 
     /** The third node is draining, and so gets no seat. */
