@@ -170,6 +170,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front hands on to a halted object fill the heap.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
+- [founder-that-missed-the-start-counts-as-lost](bug-founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
@@ -234,6 +235,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-pays-layers-many-times](bug-oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
 - [oasis-takes-amounts-for-ratios](bug-oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
 - [oasis-without-a-programme-pays-nothing](bug-oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
+- [old-disk-loses-its-lease](bug-old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
 - [old-disk-revives-an-old-group](bug-old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
 - [old-group-serves-after-a-recovery-elsewhere](bug-old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
 - [old-machines-of-a-moved-pair-serve-again](bug-old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.

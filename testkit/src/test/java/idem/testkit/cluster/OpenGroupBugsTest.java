@@ -12,6 +12,8 @@ import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.Seating;
+import idem.cluster.transport.ClusterConfig;
+import idem.testkit.simulation.Conditions;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -235,6 +237,49 @@ class OpenGroupBugsTest {
         scene.world.boot(restarted);
 
         assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "old-disk-loses-its-lease", symptom = COMMITTED)
+    void aVoterRestartsByItsLeaseOnADiskFromBeforeTheLastElection() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server restarted = scene.followers().getFirst();
+        ModelDisk backup = restarted.disk.copy();
+        long term = scene.term();
+        world.pause(world.leader(), seconds(1000));
+        scene.await("an election", 30, () -> scene.term() > term);
+        scene.pass(5);
+
+        world.kill(restarted, true);
+        restarted.disk = backup;
+        world.boot(restarted);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "founder-that-missed-the-start-counts-as-lost", symptom = COMMITTED)
+    void aNewClusterBearsALostDiskThoughTwoFoundersMissedItsFirstElection() {
+        var simulation =
+                new ClusterSimulation(Periods.on(2, 2), Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        Predicate<Server> stands = server -> server.disk.seats.values().stream().anyMatch(seat -> seat.term() > 0);
+        stepUntil(world, () -> world.servers.stream().anyMatch(stands));
+        List<Server> late =
+                world.servers.stream().filter(stands.negate()).limit(2).toList();
+        List<Server> early = world.others(late);
+        late.forEach(server -> world.kill(server, false));
+        stepUntil(world, () -> early.stream().allMatch(server -> hasLogged(server, _ -> true)));
+
+        early.forEach(server -> world.kill(server, false));
+        early.getFirst().disk = world.newDisk();
+        world.servers.forEach(world::boot);
+
+        var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        assertThat(simulation.holdsWithin(seconds(120), committed::isDone))
+                .as(COMMITTED)
+                .isTrue();
     }
 
     @Test
