@@ -144,6 +144,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
 - [damaged-index-goes-unreported](bug-damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
+- [dashboard-and-client-give-stale-answers](bug-dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
 - [dashboard-calls-unconfirmed-results-saved](bug-dashboard-calls-unconfirmed-results-saved.md): The dashboard listed unconfirmed results with no mark.
 - [dashboard-shows-another-runs-receipt](bug-dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
 - [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
@@ -172,6 +173,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-starves-repair](bug-full-disk-starves-repair.md): One full disk starved the repair of the others.
+- [full-disk-keeps-a-node-down](bug-full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
 - [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
@@ -331,10 +333,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](bug-stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
-- [dashboard-and-client-give-stale-answers](bug-dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
-- [full-disk-keeps-a-node-down](bug-full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
-- [up-fails-after-a-remove-from-a-copy](bug-up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
-- [unread-input-must-fit-the-heap](bug-unread-input-must-fit-the-heap.md): An input file that the program never read had to fit in the heap.
 - [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [stall-waits-for-a-quiet-run](bug-stall-waits-for-a-quiet-run.md): A stall of flow control lasts for as long as any other object works.
 - [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
@@ -360,11 +358,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [unlike-jdk-objects-are-the-same](bug-unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
 - [unread-digest-empties-the-ledger](bug-unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.
 - [unread-failure-is-done](bug-unread-failure-is-done.md): A request that threw into a future that nobody read was never reported.
+- [unread-input-must-fit-the-heap](bug-unread-input-must-fit-the-heap.md): An input file that the program never read had to fit in the heap.
 - [unreadable-copy-counts-as-sound](bug-unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
 - [unreadable-index-lets-results-be-collected](bug-unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.
 - [unreadable-input-link-dropped](bug-unreadable-input-link-dropped.md): An input that was a broken link was left out.
 - [unwritable-disk-shown-as-ok](bug-unwritable-disk-shown-as-ok.md): A node that could store nothing was shown as `ok`.
 - [unwritten-output-is-done](bug-unwritten-output-is-done.md): A command that could not write its answer exited with 0.
+- [up-fails-after-a-remove-from-a-copy](bug-up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
 - [up-in-a-clients-folder-founds-again](bug-up-in-a-clients-folder-founds-again.md): `cluster up` on a client's copy of the folder began a second history.
 - [up-kills-a-drained-node](bug-up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](bug-up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
@@ -372,7 +372,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [valid-jar-called-damaged](bug-valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
-- [verify-fills-the-heap-with-late-allocation](bug-verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run still starts too much work, if that takes its memory late.
+- [verify-fills-the-heap-with-late-allocation](bug-verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run started too much work if that took its memory late, or too little.
 - [verify-ignores-the-programs-name](bug-verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
 - [verify-of-a-stopped-run-fills-the-heap](bug-verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
 - [verify-starves-behind-endless-objects](bug-verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.

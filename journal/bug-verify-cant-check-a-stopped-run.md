@@ -9,8 +9,8 @@ hung.
 
 **Fix.** For a manifest without a receipt, the reference is stopped once it has published every recorded name. The verdict is then
 `incomplete`, never `identical`. `--complete` makes such a record exit with 1, since one with results withheld looks the same, and
-a record with no result at all always does. If the program's error stops the reference before another object has published a saved
-result, `verify` reports that error.
+a record with no result at all always does. An object that overflows its stack
+[stops alone](bug-verify-fills-the-heap-with-late-allocation.md).
 
 **Test.** `TrueRecordsTest.theSavedResultsOfARunThatWasStoppedByAnErrorAreConfirmed` and
 `aRecordFromWhichEveryResultIsWithheldIsNotConfirmed`. `VerifyCommandTest` expects the new word.

@@ -1,13 +1,20 @@
-# `verify` of a stopped run still starts too much work, if that takes its memory late
+# `verify` of a stopped run started too much work if that took its memory late, or too little
 
-**This bug is open.** It gives no wrong result, but a true record is not confirmed.
+**Found by** a tester of [the fix for work that takes its memory at once](bug-verify-of-a-stopped-run-fills-the-heap.md). It gave no wrong result, but a true record was not confirmed.
 
-**Found by** a tester of [the fix for work that takes its memory at once](bug-verify-of-a-stopped-run-fills-the-heap.md).
+**How it showed.** Tasks that compute for seconds before they allocate were all started, and `verify` ran out of a heap in which the whole run fits.
+An endless object that held over a quarter of the heap kept it waiting for ever instead. A neighbour: it failed if any object overflowed its stack before another had published a saved result.
 
-**How it shows.** Tasks that compute for seconds before they allocate were all started, and `verify` ran out of a heap in which the whole run fits. By reading, endless objects that hold over a quarter of the heap keep it waiting instead.
+**Cause.** The reference can't take a carrier from a thread that computes, so it adds carriers, and judged the room for that by the heap as it was. And any error of the machine's ended the whole check.
 
-**Cause.** The reference can't take a carrier from a thread that computes, so it adds carriers, and judges the room for that by the heap as it is.
+**Fix.**
+- An object or task that runs out of stack or heap now stops alone, when a stopped run is checked. The others go on: after an overflow for as long as they can move, and after a lack of memory for ten seconds.
+  Such an error may strike inside a queue, so what is published after it can only confirm the record. If it differs or is missing, `verify` reports the error, and not a difference.
+- If memory ran out after carriers were added, `verify` wires the program again and repeats the check, twice at most. It then waits far longer before it takes work for endless: eight times as long, plus all the time that the last attempt took.
+- `Relief` adds as many carriers as would fill three quarters of the heap, if each took as much as the present ones. If that is none, it adds one after a minute all the same, so the check ends or runs out of memory.
 
-**A way to fix it.** After a lack of memory, check again without adding carriers. That has not been tried.
+**Test.** In `TrueRecordsTest`: `norAreThoseThatTakeTheirMemoryLate`, `theCheckIsRepeatedWithFewerAtOnceIfTheResultsNeedThose`, `anEndlessObjectThatHoldsMuchOfTheHeapKeepsNoOtherWaiting`
+and `norDoesAnotherObjectsOverflowEndTheCheck`. Each fails without the fix. The carrier that comes after a minute was tried by hand.
 
-**Test.** `TrueRecordsTest.norAreThoseThatTakeTheirMemoryLate`, which is expected to fail. The wait has no test.
+**Cost.** A check that is repeated takes longer, and an abandoned attempt's endless objects keep their threads and memory, so it may need a larger heap than the run did.
+If a saved result needs the very object that overflows, and another never ends, `verify` now warns and waits where it used to fail.

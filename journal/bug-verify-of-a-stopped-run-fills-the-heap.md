@@ -10,4 +10,4 @@
 
 **Test.** `TrueRecordsTest.slowObjectsAreNotAllRunAtOnceIfTheyWouldFillTheHeap`.
 
-**Cost.** Such a check may collect its garbage once more a minute. Endless objects that hold over a quarter of the heap keep it waiting, until it is given a larger one.
+**Cost.** Such a check may collect its garbage once more a minute. Endless objects that held over a quarter of the heap kept it waiting, so [the rule has changed since](bug-verify-fills-the-heap-with-late-allocation.md).

@@ -19,10 +19,11 @@ import idem.verifier.program.WiredObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -37,6 +38,9 @@ import picocli.CommandLine.Option;
         description = "Repeat a run on the reference, and say whether it is identical or where it first differs.",
         footer = "Exits with 0 if the reference confirms the record, and with 1 if anything differs.")
 final class VerifyCommand extends Subcommand {
+    private static final int MOST_ATTEMPTS = 3;
+    private static final int PATIENCE_GROWTH = 8;
+
     @Mixin
     private ProgramOptions program = new ProgramOptions();
 
@@ -107,28 +111,56 @@ final class VerifyCommand extends Subcommand {
         } else if (mustBeComplete) {
             report(List.of("the manifest has no receipt, so results may be missing from it"));
         } else {
-            report(Hashes.differences("result", saved, publish(saved.keySet(), checked), "the reference's run"));
+            report(Hashes.differences("result", saved, publish(saved, checked), "the reference's run"));
         }
         verdict.put("identical", false).put("complete", false);
     }
 
-    private static Map<String, String> publish(Set<String> wanted, CheckedProgram checked) {
+    /** Work that is only slow is taken for endless at first. If too much of it then runs at once, it is given longer. */
+    private Map<String, String> publish(Map<String, String> saved, CheckedProgram wired) {
+        CheckedProgram checked = wired;
+        Duration patience = Duration.ofSeconds(1);
+        for (int attempt = 1; ; attempt++) {
+            long startNs = System.nanoTime();
+            Optional<Map<String, String>> published = tryToPublish(saved, checked, patience, attempt == MOST_ATTEMPTS);
+            if (published.isPresent()) {
+                return published.get();
+            }
+            stderr().println("the reference ran out of memory; running it again, with fewer objects at once");
+            patience = patience.multipliedBy(PATIENCE_GROWTH).plusNanos(System.nanoTime() - startNs);
+            checked = program.check();
+        }
+    }
+
+    /** Returns nothing if another attempt may do better. */
+    private Optional<Map<String, String>> tryToPublish(
+            Map<String, String> saved, CheckedProgram checked, Duration patience, boolean isLast) {
         Map<String, String> published = new ConcurrentHashMap<>();
+        IOException enough = new IOException("no more results are wanted");
+        Reference reference = new Reference(checked)
+                .despiteOtherObjects(
+                        patience,
+                        overflow -> Errors.warn(
+                                stderr(), "going on with the other objects, though " + overflow.getMessage()));
         try {
-            var _ = new Reference(checked).despiteEndlessObjects().run((name, content) -> {
-                if (wanted.contains(name)) {
+            var _ = reference.run((name, content) -> {
+                if (saved.containsKey(name)) {
                     published.put(name, Sha256.of(content));
                 }
-                if (published.size() == wanted.size()) {
-                    throw new IOException("no more results are wanted");
+                if (published.size() == saved.size()) {
+                    throw enough;
                 }
             });
         } catch (RunAbortedException e) {
-            if (published.size() < wanted.size()) {
+            // After an error of the machine's, results that match the record confirm it, but others prove nothing.
+            if (!enough.equals(e.getCause()) && !published.equals(saved)) {
+                if (!isLast && e.getCause() instanceof OutOfMemoryError && reference.hasAddedThreads()) {
+                    return Optional.empty();
+                }
                 throw e;
             }
         }
-        return published;
+        return Optional.of(published);
     }
 
     private void compare(Provenance recorded, Provenance given) {

@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -27,6 +26,7 @@ class TrueRecordsTest {
     private Path jar;
     private Path input;
     private Path out;
+    private int limitS = 60;
 
     @BeforeEach
     void packTheProgram() throws IOException {
@@ -179,11 +179,32 @@ class TrueRecordsTest {
     }
 
     @Test
-    @OpenBug(name = "verify-fills-the-heap-with-late-allocation", symptom = "what verify said", sometimes = true)
     void norAreThoseThatTakeTheirMemoryLate() throws Exception {
         assertThat(verifyStopped("ponder", "-XX:ActiveProcessorCount=1 -XX:+UseG1GC -Xmx80m"))
                 .as("what verify said")
                 .contains("the reference confirms");
+    }
+
+    @Test
+    @Timeout(240)
+    void theCheckIsRepeatedWithFewerAtOnceIfTheResultsNeedThose() throws Exception {
+        packTheCrowd();
+        limitS = 170;
+        assertThat(verifyStopped("ponder", "-XX:ActiveProcessorCount=1 -XX:+UseG1GC -Xmx80m"))
+                .contains("the reference confirms");
+    }
+
+    @Test
+    void anEndlessObjectThatHoldsMuchOfTheHeapKeepsNoOtherWaiting() throws Exception {
+        packTheCrowd();
+        assertThat(verifyStopped("hoard", "-XX:ActiveProcessorCount=1 -XX:+UseG1GC -Xmx160m"))
+                .contains("the reference confirms");
+    }
+
+    @Test
+    void norDoesAnotherObjectsOverflowEndTheCheck() throws Exception {
+        packTheCrowd();
+        assertThat(verifyStopped("overflow", "-XX:ActiveProcessorCount=1")).contains("the reference confirms");
     }
 
     @Test
@@ -227,6 +248,11 @@ class TrueRecordsTest {
                 .output();
     }
 
+    private void packTheCrowd() throws IOException {
+        Files.delete(jar);
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Crowd", jar);
+    }
+
     private Invocation echo(String command) {
         return Invocation.of(command, jar, "--input", input, "--out", out);
     }
@@ -240,7 +266,8 @@ class TrueRecordsTest {
         return Shell.run(
                 folder,
                 Map.of("CLASSPATH", System.getProperty("java.class.path"), "JDK", System.getProperty("java.home")),
-                "idem() { timeout 60 \"$JDK/bin/java\" -Xss8m -XX:-OmitStackTraceInFastThrow idem.cli.IdemCommand \"$@\"; }; "
+                "idem() { timeout " + limitS
+                        + " \"$JDK/bin/java\" -Xss8m -XX:-OmitStackTraceInFastThrow idem.cli.IdemCommand \"$@\"; }; "
                         + line);
     }
 }

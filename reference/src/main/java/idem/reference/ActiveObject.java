@@ -109,7 +109,10 @@ final class ActiveObject extends WiredActivity {
             }
             run.motion.pause();
         } catch (RuntimeException | Error e) {
-            run.motion.abort(name(), e);
+            if (run.motion.goesOnDespite(name(), e)) {
+                mailbox.lanes().forEach(Lane::discard);
+                run.motion.pause();
+            }
         }
     }
 
@@ -343,7 +346,7 @@ final class ActiveObject extends WiredActivity {
             run.troubledChildren.add(this);
         }
         run.motion.pause();
-        VirtualThreads.block(wakeUps::acquireUninterruptibly);
+        run.motion.threads.block(wakeUps::acquireUninterruptibly);
         if (isChild) {
             run.troubledChildren.remove(this);
         }
@@ -356,9 +359,9 @@ final class ActiveObject extends WiredActivity {
     }
 
     private void step() {
-        jitter.step();
+        jitter.step(run.motion.threads);
         while (run.motion.isAborted()) {
-            VirtualThreads.block(LockSupport::park);
+            run.motion.threads.block(LockSupport::park);
         }
     }
 

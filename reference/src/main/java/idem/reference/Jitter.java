@@ -27,18 +27,18 @@ final class Jitter {
         return random == null ? LANE_LIMIT_WORDS : LANE_LIMIT_WORDS >> random.nextInt(10);
     }
 
-    void step() {
+    void step(VirtualThreads threads) {
         if (random == null) {
             return;
         }
         if (random.nextInt(STEPS_PER_NAP) == 0) {
-            nap(random.nextInt(MAX_NAP_NS));
+            nap(threads, random.nextInt(MAX_NAP_NS));
         } else if (random.nextInt(STEPS_PER_YIELD) == 0) {
-            nap(1);
+            nap(threads, 1);
         }
     }
 
-    private static void nap(long lengthNs) {
-        VirtualThreads.block(() -> LockSupport.parkNanos(lengthNs));
+    private static void nap(VirtualThreads threads, long lengthNs) {
+        threads.block(() -> LockSupport.parkNanos(lengthNs));
     }
 }

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * counts it first, while still counted itself, so the count reaches zero only at a true standstill.
  */
 final class Motion {
-    private static final long GAP_WITHOUT_ROOM_S = 60;
+    final VirtualThreads threads;
+
+    private final @Nullable Relief relief;
 
     /** Never shut down: unwinding a stuck object would run its {@code finally} blocks. It is collected with the run. */
-    private final Executor threads = Executors.newThreadPerTaskExecutor(VirtualThreads.FACTORY);
+    private final Executor executor;
 
     /** Starts at one, for the thread that sets the run up. */
     private final AtomicLong moving = new AtomicLong(1);
@@ -24,9 +26,21 @@ final class Motion {
     private volatile @Nullable Throwable abortCause;
     private volatile String abortPlace = "";
 
+    /** A lack of stack or heap that has stopped one object or task, but not the run. */
+    private volatile @Nullable Throwable setback;
+
+    private volatile String setbackPlace = "";
+
+    /** A run that has {@code relief} is wanted only for some of its results. */
+    Motion(@Nullable Relief relief) {
+        this.relief = relief;
+        threads = relief == null ? VirtualThreads.SHARED : relief.threads;
+        executor = Executors.newThreadPerTaskExecutor(threads.factory);
+    }
+
     void start(Runnable work) {
         resume();
-        threads.execute(work);
+        executor.execute(work);
     }
 
     void resume() {
@@ -48,27 +62,32 @@ final class Motion {
         }
     }
 
+    /** Aborts the run, unless it can go on without whatever has failed, which must then {@link #pause}. Allocates nothing. */
+    synchronized boolean goesOnDespite(String place, Throwable cause) {
+        boolean lacksMemory = cause instanceof OutOfMemoryError;
+        if (relief == null || !(lacksMemory || cause instanceof StackOverflowError)) {
+            abort(place, cause);
+            return false;
+        }
+        if (setback == null || (lacksMemory && !(setback instanceof OutOfMemoryError))) {
+            setbackPlace = place;
+            setback = cause;
+        }
+        return true;
+    }
+
     boolean isAborted() {
         return abortCause != null;
     }
 
-    /**
-     * Waits, on the thread that set the run up, until nothing else moves or the run is aborted.
-     *
-     * @param relieve whether to make room for objects that have had no turn for a second
-     */
-    void awaitStandstill(boolean relieve) {
+    /** Waits, on the thread that set the run up, until nothing else moves or the run is aborted. */
+    void awaitStandstill() {
         pause();
         try {
-            long before = 0;
-            for (long gapS = 1; !standstills.tryAcquire(gapS, TimeUnit.SECONDS); ) {
-                long now = relieve ? VirtualThreads.queueState() : 0;
-                boolean starved = now != 0 && now == before;
-                gapS = starved && !hasRoom() ? GAP_WITHOUT_ROOM_S : 1;
-                if (starved && gapS == 1) {
-                    VirtualThreads.doubleCarriers();
-                }
-                before = now;
+            if (relief == null) {
+                standstills.acquire();
+            } else {
+                awaitWith(relief);
             }
         } catch (InterruptedException e) {
             abort("the calling thread", e);
@@ -77,20 +96,34 @@ final class Motion {
         resume();
     }
 
-    /** Work that is only slow looks the same as work that never ends, and twice as much of it at once must fit. */
-    private static boolean hasRoom() {
-        if (!isHeapUnderAQuarter()) {
-            System.gc();
+    private void awaitWith(Relief relief) throws InterruptedException {
+        while (!standstills.tryAcquire(1, TimeUnit.SECONDS)) {
+            Throwable cause = setback;
+            if (!(cause instanceof OutOfMemoryError)) {
+                tick(relief, cause);
+            } else if (relief.hasWaitedForMemory()) {
+                abort(setbackPlace, cause);
+                relief.awaitIdleThreads();
+            }
         }
-        return isHeapUnderAQuarter();
     }
 
-    private static boolean isHeapUnderAQuarter() {
-        Runtime heap = Runtime.getRuntime();
-        return heap.totalMemory() - heap.freeMemory() < heap.maxMemory() / 4;
+    private void tick(Relief relief, @Nullable Throwable overflow) {
+        try {
+            if (overflow != null) {
+                relief.tellOfOverflow(setbackPlace, overflow);
+            }
+            relief.tick();
+        } catch (OutOfMemoryError e) {
+            var _ = goesOnDespite("the calling thread", e);
+        }
     }
 
-    void throwIfAborted() {
+    /** A setback comes first, since it may be the reason for whatever followed. */
+    synchronized void throwIfAborted() {
+        if (setback != null) {
+            throw new RunAbortedException(setbackPlace, setback);
+        }
         Throwable cause = abortCause;
         if (cause != null) {
             throw new RunAbortedException(abortPlace, cause);

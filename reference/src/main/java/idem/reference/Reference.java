@@ -3,10 +3,12 @@ package idem.reference;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a checked program in this process. */
 public final class Reference {
@@ -28,7 +30,7 @@ public final class Reference {
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
     private OptionalLong perturbation = OptionalLong.empty();
-    private boolean despiteEndlessObjects;
+    private @Nullable Relief relief;
 
     public Reference(CheckedProgram program) {
         this.program = program;
@@ -45,7 +47,7 @@ public final class Reference {
      * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
      */
     public Outcome run(ResultSink results) {
-        return new Run(program, results, perturbation, tracers).toEnd(despiteEndlessObjects);
+        return new Run(program, results, perturbation, tracers, relief).toEnd();
     }
 
     /** Delays objects at random and makes queues short, which must change nothing but the time that the run takes. */
@@ -54,10 +56,22 @@ public final class Reference {
         return this;
     }
 
-    /** Gives every object its turn though others never end, for a caller that wants only some results. That takes more threads than cores. */
-    public Reference despiteEndlessObjects() {
-        despiteEndlessObjects = true;
+    /**
+     * Gives every object its turn though others never end, or run out of stack or heap, for a caller that wants only some
+     * results. That takes more threads than cores. A run that has met such an error still throws it in the end, and what
+     * it has published since may be wrong, so it is good only for confirming results that are known.
+     *
+     * @param patience how long objects must have had no turn before threads are added for them
+     * @param onOverflow is told if the run has been going on for a while without an object that ran out of stack
+     */
+    public Reference despiteOtherObjects(Duration patience, Consumer<RunAbortedException> onOverflow) {
+        relief = new Relief(patience, onOverflow);
         return this;
+    }
+
+    /** Says whether threads were added for {@link #despiteOtherObjects}, without which the run may have needed less memory. */
+    public boolean hasAddedThreads() {
+        return relief != null && relief.hasAddedCarriers();
     }
 
     /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Run {
     private static final Cleaner CLEANER = Cleaner.create();
 
-    final Motion motion = new Motion();
+    final Motion motion;
     final RequestTypes requestTypes = new RequestTypes();
     final Set<Lane> fullLanes = ConcurrentHashMap.newKeySet();
 
@@ -51,19 +51,25 @@ final class Run {
     private final Chronicle.ChildSums childSums = new Chronicle.ChildSums();
     private final AtomicReference<Thrown> thrown = new AtomicReference<>(Thrown.NONE);
 
-    Run(CheckedProgram program, ResultSink results, OptionalLong perturbation, Map<Long, Consumer<Served>> tracers) {
+    Run(
+            CheckedProgram program,
+            ResultSink results,
+            OptionalLong perturbation,
+            Map<Long, Consumer<Served>> tracers,
+            @Nullable Relief relief) {
+        this.motion = new Motion(relief);
         this.program = program;
         this.results = results;
         this.perturbation = perturbation;
         this.tracers = Map.copyOf(tracers);
     }
 
-    Outcome toEnd(boolean despiteEndlessObjects) {
+    Outcome toEnd() {
         program.objects().forEach(this::create);
         program.requests().forEach(this::deliver);
         wired.forEach(ActiveObject::start);
         do {
-            motion.awaitStandstill(despiteEndlessObjects);
+            motion.awaitStandstill();
         } while (!motion.isAborted() && widenSmallestFullLanes());
         callableChildren.clear();
         synchronized (published) { // A result that was on its way to the sink at an abort has now arrived.

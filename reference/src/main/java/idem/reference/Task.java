@@ -14,12 +14,17 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
     void start(Run run, String callerName) {
         Motion motion = run.motion;
         motion.start(() -> {
+            if (motion.isAborted()) {
+                return;
+            }
             try {
                 Activity.enter(new TaskActivity());
                 promise.fill(reply(run, callerName));
                 motion.pause();
             } catch (RuntimeException | Error e) {
-                motion.abort(callerName, e);
+                if (motion.goesOnDespite(callerName, e)) {
+                    motion.pause();
+                }
             }
         });
     }

@@ -17,20 +17,22 @@ import java.util.concurrent.ThreadFactory;
 final class VirtualThreads {
     private static final int MOST_CARRIERS = 8192;
     private static final int CALLERS = 4;
-    private static final ForkJoinPool CARRIERS =
-            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true);
     private static final MethodHandle PIN = ofContinuation("pin");
     private static final MethodHandle UNPIN = ofContinuation("unpin");
 
-    static final ThreadFactory FACTORY = carriedBy(CARRIERS);
+    /** Serves all the runs that don't add carriers for good. */
+    static final VirtualThreads SHARED = new VirtualThreads();
 
-    private VirtualThreads() {}
+    private final ForkJoinPool carriers =
+            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), VirtualThreads::newCarrier, null, true);
+
+    final ThreadFactory factory = carriedBy(carriers);
 
     /**
      * Runs something that parks, and that may be run again if parking fails. A parked thread's stack goes to the heap, and
      * G1 takes none that fills half a region. Such a thread keeps its carrier instead, and the pool gets another meanwhile.
      */
-    static void block(Runnable parking) {
+    void block(Runnable parking) {
         try {
             parking.run();
         } catch (StackOverflowError e) {
@@ -39,7 +41,7 @@ final class VirtualThreads {
             }
             addCarriers(1);
             // The pool starts a thread only when it is given work.
-            CARRIERS.execute(() -> {});
+            carriers.execute(() -> {});
             invoke(PIN);
             try {
                 parking.run();
@@ -51,23 +53,30 @@ final class VirtualThreads {
     }
 
     /** Returns a number that changes as threads come and go, or 0 if none waits for a carrier. */
-    static long queueState() {
-        long waiting = CARRIERS.getQueuedTaskCount() + CARRIERS.getQueuedSubmissionCount();
-        return waiting == 0 ? 0 : waiting + (CARRIERS.getStealCount() << Integer.SIZE);
+    long queueState() {
+        long waiting = carriers.getQueuedTaskCount() + carriers.getQueuedSubmissionCount();
+        return waiting == 0 ? 0 : waiting + (carriers.getStealCount() << Integer.SIZE);
+    }
+
+    int carrierCount() {
+        return carriers.getParallelism();
+    }
+
+    boolean isAnyRunning() {
+        return carriers.getActiveThreadCount() > 0;
     }
 
     /** A thread that only computes never gives its carrier up, so those that wait need new ones. */
-    static void doubleCarriers() {
-        int count = CARRIERS.getParallelism();
-        addCarriers(Math.clamp(MOST_CARRIERS - count, 0, count));
+    void grow(int moreCarriers) {
+        addCarriers(Math.clamp(MOST_CARRIERS - carrierCount(), 0, moreCarriers));
         // The pool starts threads when one of its empty queues is given work, and each caller draws a queue.
         for (int i = 0; i < CALLERS; i++) {
-            Thread.ofPlatform().start(() -> CARRIERS.execute(() -> {}));
+            Thread.ofPlatform().start(() -> carriers.execute(() -> {}));
         }
     }
 
-    private static synchronized void addCarriers(int count) {
-        CARRIERS.setParallelism(CARRIERS.getParallelism() + count);
+    private synchronized void addCarriers(int count) {
+        carriers.setParallelism(carriers.getParallelism() + count);
     }
 
     private static MethodHandle ofContinuation(String name) {
