@@ -11,12 +11,12 @@ said that no node answers.
 over once a recovery has changed the founders. Nodes note the voters there too (`ClusterNotes`), so a folder that any of them uses is current though no command has run, or its user may not write there.
 A neighbour: a node that started while the founders were down did not find the cluster either. It now asks the noted nodes in turn.
 
-**No fix is possible for the rest:** a copy of the folder that nothing has written to since the cluster grew. It names no address at which anybody listens, and a client has no port at which the cluster could call it.
+**No fix is possible for the rest:** a client that has not reached the cluster since it grew, with a copy of the folder that nothing else has written to. It names no address at which anybody listens, and a client has no port at which the cluster could call it.
 
 **Test.** `FindingTheClusterTest.aGrownClusterIsFoundWithoutItsFounder` and `itIsFoundByCommandsAndNewNodesThoughNoCommandSawItGrow`.
 `itIsFoundWithACopyOfItsFolderFromBeforeItGrew` is expected to fail.
 
 **Cost.** One more file in the cluster's folder.
 
-**A second reader** agrees, by reasoning, for a client that has never reached the grown cluster, as in the test. Only a scan or a broadcast could find it. The argument does not cover a client that has, but may not write to its folder.
-That one could keep the addresses elsewhere, such as in its user's home. It was not done, since commands write to nothing but the folders that they are given. A node is no worse off for an old folder, if it has joined before: its neighbours keep calling it.
+**A second reader** agrees, by reasoning, for a client that has never reached the grown cluster, as in the test. Only a scan or a broadcast could find it. The argument did not cover a client that has, but may not write to its folder.
+That one now keeps the addresses in `~/.cache/idem`, at the cost of one file outside the folders that it is given (`itIsFoundByAClientThatSawItGrownButMayNotWriteToItsFolder`, which fails without that). A node is no worse off for an old folder, if it has joined before: its neighbours keep calling it.

@@ -43,7 +43,7 @@ final class ClusterOption {
         ClusterConfig config = load();
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
-            KnownNodes known = new KnownNodes(folder, config);
+            KnownNodes known = KnownNodes.forCommand(folder, config);
             client.alsoAsk(Reach.find(config, known.all()), known.all());
             client.onStatus(known::learn);
             // A command may be given a run's identity, so RunOption judges the name.

@@ -75,6 +75,28 @@ class FindingTheClusterTest {
         }
     }
 
+    /** A folder in the file's place keeps even root from writing it. */
+    @Test
+    void itIsFoundByAClientThatSawItGrownButMayNotWriteToItsFolder() throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(3);
+        ClusterConfig config = ClusterConfig.create(cluster(), addresses.subList(0, 1), false);
+        Path copy = folder.resolve("copy");
+        Folders.copy(cluster(), copy);
+        Files.createDirectory(copy.resolve("known-nodes"));
+        start(config, addresses, status -> status.settled() && status.voters().size() == 3);
+        String home = System.setProperty("user.home", folder.toString());
+        try {
+            assertThat(Invocation.of("status", "--cluster", copy).exitCode()).isZero();
+            nodes.get(addresses.getFirst()).close();
+
+            Invocation submit = Invocation.of("submit", "hello", "--cluster", copy);
+
+            assertThat(submit.exitCode()).as(submit.err()).isZero();
+        } finally {
+            System.setProperty("user.home", home);
+        }
+    }
+
     /** Its copy of the folder names no address at which anybody listens. */
     @Test
     @OpenBug(name = "grown-cluster-unreachable-without-founder", symptom = "no node of the cluster answers")

@@ -2,19 +2,25 @@ package idem.cluster.client;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Secrets;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that commands and nodes have learnt of, through which later ones find a cluster whose founders are down. They are only
- * a hint, so a file that can't be read or written is passed over.
+ * a hint, so a file that can't be read or written is passed over. A command that may not write to the cluster's folder keeps
+ * them in its user's home.
  *
  * <pre>
  * # founders=HOST:PORT,...   those of the cluster at the time, which a recovery changes
@@ -23,17 +29,38 @@ import java.util.stream.Stream;
  */
 public final class KnownNodes {
     private final Path file;
+    private final @Nullable Path spare;
     private final ClusterConfig config;
     private final String heading;
     private List<Address> known;
 
     public KnownNodes(Path folder, ClusterConfig config) {
+        this(folder, config, null);
+    }
+
+    private KnownNodes(Path folder, ClusterConfig config, @Nullable Path spare) {
+        this.spare = spare;
         this.config = config;
         file = folder.resolve("known-nodes");
         heading = "# founders="
                 + String.join(
                         ",", config.founders().stream().map(Address::toString).toList());
-        known = read();
+        known = Stream.concat(Stream.ofNullable(spare), Stream.of(file))
+                .flatMap(note -> read(note).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Falls back on a file in the user's home, if there is one. Its name does not give the cluster's id away. */
+    public static KnownNodes forCommand(Path folder, ClusterConfig config) {
+        String name = "known-nodes-" + Sha256.of(("known-nodes " + config.id()).getBytes(StandardCharsets.UTF_8));
+        try {
+            Path home = Path.of(System.getProperty("user.home", ""));
+            boolean usable = home.isAbsolute() && Files.isDirectory(home);
+            return new KnownNodes(folder, config, usable ? home.resolve(".cache", "idem", name) : null);
+        } catch (InvalidPathException notInThisLocale) {
+            return new KnownNodes(folder, config);
+        }
     }
 
     /** Lists every address at which the cluster may answer. */
@@ -68,9 +95,9 @@ public final class KnownNodes {
         }
     }
 
-    private List<Address> read() {
+    private List<Address> read(Path note) {
         try {
-            return Files.readAllLines(file).stream()
+            return Files.readAllLines(note).stream()
                     .dropWhile(line -> !line.equals(heading))
                     .skip(1)
                     .filter(line -> !line.isBlank())
@@ -82,19 +109,34 @@ public final class KnownNodes {
     }
 
     private void write() {
-        Path draft = file.resolveSibling(file.getFileName() + "." + Secrets.draw());
+        boolean inFolder = tryToWrite(file);
+        try {
+            if (spare != null && inFolder) {
+                Files.deleteIfExists(spare);
+            } else if (spare != null) {
+                Secrets.createPrivateFolder(Objects.requireNonNull(spare.getParent()));
+                var _ = tryToWrite(spare);
+            }
+        } catch (IOException _) {
+            // The home may be read-only too.
+        }
+    }
+
+    private boolean tryToWrite(Path note) {
+        Path draft = note.resolveSibling(note.getFileName() + "." + Secrets.draw());
         try {
             try {
                 Files.write(
                         draft,
                         Stream.concat(Stream.of(heading), known.stream().map(Address::toString))
                                 .toList());
-                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+                Files.move(draft, note, StandardCopyOption.ATOMIC_MOVE);
             } finally {
                 Files.deleteIfExists(draft);
             }
+            return true;
         } catch (IOException _) {
-            // The folder may well be read-only.
+            return false;
         }
     }
 }
