@@ -5,6 +5,7 @@ import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.cli.report.Table;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.NoSuchObjectException;
 import idem.cluster.client.UnconfirmedSubmissionException;
 import idem.reference.RunAbortedException;
 import idem.verifier.BadProgramException;
@@ -98,7 +99,7 @@ final class Errors {
     private static CommandException explain(Throwable cause) {
         return switch (cause) {
             case CommandException known -> known;
-            case InvalidInputException _, BadProgramException _, UnsuitableJvmException _ ->
+            case InvalidInputException _, BadProgramException _, UnsuitableJvmException _, NoSuchObjectException _ ->
                 CommandException.badUsage(String.valueOf(cause.getMessage()));
             case ClusterException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));

@@ -28,6 +28,11 @@ class StatusTest {
                     .contains("limited by one object: spinner", "the last checkpoint"));
             assertThat(cluster.status("--json")).hasLineCount(1).contains("\"doing\":\"awaiting_credit\"");
 
+            assertThat(Invocation.of("status", 1, "--object", "nobody", "--cluster", cluster.nodes.folder())
+                            .exitCode())
+                    .as("the exit code for an object that the run does not have")
+                    .isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+
             cluster.client.cancel(1);
             long wedge = cluster.submit(Wedge.class);
             eventually(() -> assertThat(cluster.status(wedge))

@@ -18,8 +18,8 @@ record Layout(List<String> names, int[] shardOf) {
     int shardOf(String object) {
         int id = names.indexOf(object);
         if (id < 0) {
-            throw new ClusterException("the run has no object named " + object + "; its wiring made " + names.size()
-                    + ", such as " + String.join(", ", names.subList(0, Math.min(3, names.size()))));
+            throw new NoSuchObjectException("the run has no object named " + object + "; its wiring made "
+                    + names.size() + ", such as " + String.join(", ", names.subList(0, Math.min(3, names.size()))));
         }
         return shardOf[id];
     }
