@@ -316,6 +316,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [returning-disk-halts-a-recovered-cluster](bug-returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [rewrites-break-generic-signatures](bug-rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
+- [run-keep-reuses-a-forgotten-number](bug-run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.

@@ -38,6 +38,12 @@ final class ClusterOption {
         return status;
     }
 
+    /** Only warns, for a command that is about no one run. */
+    void warnOfForgotten(ClusterClient client, PrintWriter err) throws IOException {
+        SubmissionLog submitted = new SubmissionLog(folder);
+        submitted.warnOfForgotten(client.status(), err);
+    }
+
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
     ClusterClient connect(Duration patience) throws IOException, InterruptedException {
         ClusterConfig config = load();

@@ -50,10 +50,14 @@ final class RunCommand extends Subcommand {
         try (var lastWords = new LastWords(stderr(), "interrupted before the run began");
                 LocalCluster cluster = Setup.attempt(() -> start(options));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
-            SubmittedRun run = candidate.submitTo(client, UUID.randomUUID());
+            SubmissionLog submitted = new SubmissionLog(cluster.folder());
+            submitted.passOverForgottenNumbers(client, stderr());
+            UUID identity = UUID.randomUUID();
+            SubmittedRun run = candidate.submitTo(client, identity);
             cluster.keepFolder(true);
             lastWords.replace(
                     "interrupted; the results in " + out.folder() + " may be incomplete; " + wayBack(cluster));
+            submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
             client.waitThroughOutages(why -> warnUnlessDead(cluster, why));
             SubmittedRun.End end;
             try {

@@ -1,6 +1,5 @@
 package idem.cli;
 
-import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -30,10 +29,6 @@ final class RunOption {
         return name != null;
     }
 
-    RunStatus find(ClusterClient client) {
-        return find(client.status());
-    }
-
     /** Refuses a name that may mean a run which only a disk knows. */
     RunStatus find(ClusterStatus cluster) {
         Optional<RunStatus> found = latestMatch(cluster);
@@ -57,7 +52,11 @@ final class RunOption {
 
     /** Refuses a name that the cluster's folder knows for a run that has since been forgotten or renumbered. */
     void checkAgainst(SubmissionLog submitted, ClusterStatus cluster) {
-        if (name == null || cluster.forgottenRuns().stream().anyMatch(run -> matches(run.number(), run.identity()))) {
+        if (name == null) {
+            requireTheLatestKnown(submitted, cluster);
+            return;
+        }
+        if (cluster.forgottenRuns().stream().anyMatch(run -> matches(run.number(), run.identity()))) {
             return;
         }
         List<String> ours = submitted.all().stream()
@@ -85,6 +84,17 @@ final class RunOption {
                             : "more than one run has had the number " + name + "; name one by its identity (submitted"
                                     + " from here: " + String.join(", ", ours) + "; the cluster's: "
                                     + theirs.getFirst() + ")");
+        }
+    }
+
+    private void requireTheLatestKnown(SubmissionLog submitted, ClusterStatus cluster) {
+        long latest = latestMatch(cluster).map(RunStatus::id).orElse(RunListing.NO_NUMBER);
+        for (SubmissionLog.Submission other : submitted.forgottenBy(cluster).reversed()) {
+            if (other.number() >= latest) {
+                throw CommandException.runFailed("the latest run may be run " + other.number() + " (" + other.identity()
+                        + "), which was submitted from here, and which the cluster has forgotten; name a run, or run"
+                        + " `idem cluster recover`");
+            }
         }
     }
 

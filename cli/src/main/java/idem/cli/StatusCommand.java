@@ -7,7 +7,6 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.trace.RunTrace;
@@ -47,12 +46,14 @@ final class StatusCommand extends ClientCommand {
 
     @Override
     int call(ClusterClient client) throws IOException {
-        ClusterStatus status = cluster.checkedStatus(client, run, stderr());
         if (object != null) {
-            locate(client, object);
+            locate(client, run.find(cluster.checkedStatus(client, run, stderr())), object);
         } else if (run.isGiven()) {
-            showOne(client, run.find(status).id());
+            showOne(
+                    client,
+                    run.find(cluster.checkedStatus(client, run, stderr())).id());
         } else {
+            cluster.warnOfForgotten(client, stderr());
             showAll(client);
         }
         return ExitCode.DONE;
@@ -96,8 +97,7 @@ final class StatusCommand extends ClientCommand {
                 .collect(Collectors.toMap(id -> id, client::trace));
     }
 
-    private void locate(ClusterClient client, String name) {
-        RunStatus found = run.find(client);
+    private void locate(ClusterClient client, RunStatus found, String name) {
         NodeRecord node = client.nodeOf(found.id(), name)
                 .orElseThrow(
                         () -> CommandException.runFailed("no node runs " + name + " now; " + StatusReport.line(found)));

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.ledger.Account;
 import idem.cluster.ledger.Standing;
@@ -104,6 +105,17 @@ final class SubmissionLog {
                 .forEach(node -> warnings.add(node.address() + " is down, and its disk may have results that"
                         + " the cluster has forgotten; start it, and run `idem cluster recover`"));
         return warnings;
+    }
+
+    /** Comes before a submission, which must not be given a number that is in this log. */
+    void passOverForgottenNumbers(ClusterClient client, PrintWriter err) {
+        if (lastNumber() > 0) {
+            ClusterStatus status = client.status();
+            warnOfForgotten(status, err);
+            if (status.lastRun() < lastNumber()) {
+                client.skipRuns(lastNumber());
+            }
+        }
     }
 
     /** A folder that can't be written is no reason to fail a run. */

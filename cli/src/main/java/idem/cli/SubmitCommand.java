@@ -2,7 +2,6 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.protocol.ClusterStatus;
 import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +49,7 @@ final class SubmitCommand extends Subcommand {
         program.requireOutsideInput("--cluster", cluster.folder());
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
-        if (submitted.lastNumber() > 0) {
-            passOverForgottenNumbers(client, submitted);
-        }
+        submitted.passOverForgottenNumbers(client, stderr());
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity);
@@ -73,14 +70,6 @@ final class SubmitCommand extends Subcommand {
                             stderr(),
                             json,
                             out == null ? "the cluster" : out.folder().toString());
-        }
-    }
-
-    private void passOverForgottenNumbers(ClusterClient client, SubmissionLog submitted) {
-        ClusterStatus status = client.status();
-        submitted.warnOfForgotten(status, stderr());
-        if (status.lastRun() < submitted.lastNumber()) {
-            client.skipRuns(submitted.lastNumber());
         }
     }
 }

@@ -26,6 +26,7 @@ import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,6 +203,26 @@ class AroundARecoveryTest {
             assertThat(text(routes.apply("/metrics"))).contains("idem_control_stale 1.0");
             assertThat(text(routes.apply("/runs/1"))).contains("more than one run has had the number 1");
         }
+    }
+
+    @Test
+    void anEarlierRunDoesNotPassForALatestOneThatOnlyTheFolderKnows() throws Exception {
+        found(FreePorts.onLoopback(1));
+        assertThat(Invocation.of("submit", "hello", "--cluster", cluster()).exitCode())
+                .isZero();
+        Files.writeString(cluster().resolve("submitted"), "2 " + UUID.randomUUID() + "\n", StandardOpenOption.APPEND);
+
+        for (String command : List.of("results", "cancel", "trace")) {
+            Invocation refused = Invocation.of(command, "--cluster", cluster());
+            assertThat(refused.exitCode()).as(command).isOne();
+            assertThat(refused.err()).contains("the latest run may be run 2");
+        }
+        assertThat(Invocation.of("status", "--cluster", cluster()).exitCode()).isZero();
+        assertThat(Invocation.of("results", 1, "--cluster", cluster()).exitCode())
+                .isZero();
+        assertThat(Invocation.of("submit", "hello", "--cluster", cluster()).exitCode())
+                .isZero();
+        assertThat(Invocation.of("results", "--cluster", cluster()).out()).contains("run 3");
     }
 
     @Test

@@ -131,6 +131,21 @@ class RunsInTroubleTest {
     }
 
     @Test
+    void runNotesItsRunsInAFolderThatItKeepsAndPassesOverForgottenNumbers() throws IOException {
+        Path data = cluster.resolve("node-0/data");
+        runInTheKeptFolder("first");
+        Folders.copy(data, folder.resolve("backup"));
+        runInTheKeptFolder("forgotten");
+        Folders.delete(data);
+        Folders.copy(folder.resolve("backup"), data);
+
+        assertThat(runInTheKeptFolder("third").err()).contains("has forgotten 1 of its runs");
+        assertThat(new SubmissionLog(cluster).all())
+                .extracting(SubmissionLog.Submission::number)
+                .containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
     void aDownloadThatIsTriedAgainAfterARestoreTakesNoOtherRunsResult() throws IOException {
         Path jar = folder.resolve("echo.jar");
         Jars.pack(Path.of("target/test-classes"), "idem/samples/Echo", jar);
@@ -182,6 +197,24 @@ class RunsInTroubleTest {
 
         assertThat(results.resolve("echo.txt")).as(said.toString()).doesNotExist();
         assertThat(exitCode).isOne();
+    }
+
+    private Invocation runInTheKeptFolder(String out) {
+        Invocation run = Invocation.of(
+                "run",
+                "hello",
+                "--nodes",
+                1,
+                "--heap",
+                "256m",
+                "--cores",
+                1,
+                "--keep",
+                cluster,
+                "--out",
+                folder.resolve(out));
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        return run;
     }
 
     private static String receiptOf(Invocation submit) {
