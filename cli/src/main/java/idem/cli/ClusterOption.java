@@ -38,12 +38,18 @@ final class ClusterOption {
         return status;
     }
 
+    /** Only warns, for a command that is about no one run. */
+    void warnOfForgotten(ClusterClient client, PrintWriter err) throws IOException {
+        SubmissionLog submitted = new SubmissionLog(folder);
+        submitted.warnOfForgotten(client.status(), err);
+    }
+
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
     ClusterClient connect(Duration patience) throws IOException, InterruptedException {
         ClusterConfig config = load();
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
-            KnownNodes known = new KnownNodes(folder, config);
+            KnownNodes known = KnownNodes.forCommand(folder, config);
             client.alsoAsk(Reach.find(config, known.all()), known.all());
             client.onStatus(known::learn);
             // A command may be given a run's identity, so RunOption judges the name.
