@@ -187,6 +187,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jdk-singletons-copied](bug-jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
 - [jit-compresses-the-sign-bit-wrongly](bug-jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
+- [kept-children-go-one-level-a-commit](bug-kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-task-holds-its-shard](bug-large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.

@@ -1,6 +1,6 @@
 # Children that had been let go filled the heap
 
-**Fixed for what a child holds itself.** Chains of children are still open, as `kept-children-go-one-level-a-commit`.
+**Fixed for what a child holds itself.** Chains of children have [a page of their own](bug-kept-children-go-one-level-a-commit.md).
 
 **Found by** a tester of the core.
 
@@ -13,9 +13,6 @@ Shared values and constants are left out. A small state is told by a walk that n
 
 Counting what the thread allocates would have been cheaper, but takes garbage for state, and differs from one run of a seed to the next.
 
-**Still open.** A child that a dead child refers to is let go only by the next commit, so a chain takes one for each link, and meanwhile counts for nothing. Nobody knows that it is dead. Holding the objects back would also
-hold back the turns in which children retire. Forgetting a retired child's channels at once might be sound, if the committed checkpoint shows it idle. That changes when an inbox may go, where a mistake serves a request twice, and was not tried.
-
-**Test.** `OpenMemoryBugsTest.whatChildrenKeptIsCountedUntilTheyAreCollected` and the two cases after it, of which the last is expected to fail.
+**Test.** `OpenMemoryBugsTest.whatChildrenKeptIsCountedUntilTheyAreCollected` and the case after it.
 
 **Cost.** Each child is walked at least once. Where children gain a sixteenth of the heap, an epoch is called for, even if they all stay alive. A restored child counts as new once.

@@ -225,6 +225,11 @@ public final class Dispatch {
         end.write(to(receiverShard).note(FORGET));
     }
 
+    /** Has the notes for a shard sent as credit is that its sender is waiting for. */
+    void hurry(int receiverShard) {
+        to(receiverShard).creditSlackNs = OptionalLong.of(0);
+    }
+
     /** Sends a future's value with no request around it. */
     void give(int receiverShard, Cell cell) {
         Bundle bundle = to(receiverShard);

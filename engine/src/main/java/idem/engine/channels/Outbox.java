@@ -51,6 +51,11 @@ public final class Outbox extends Outlet {
     /** Whether the checkpoint being taken has found a reference that writes here. */
     boolean referenced;
 
+    /** Its position in this incarnation's latest checkpoint, and in its latest committed one, or -1 if it is not there. */
+    long checkpointedPosition = -1;
+
+    long committedPosition = -1;
+
     @Nullable
     Inbox localInbox;
 

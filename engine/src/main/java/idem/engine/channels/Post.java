@@ -249,6 +249,13 @@ public final class Post {
         }
     }
 
+    /** Has the news that an outbox is forgotten leave without lingering. The run's end waits for a whole chain of those. */
+    void hurryNotes(Outbox forgotten) {
+        if (!isLocal(forgotten)) {
+            dispatch.hurry(forgotten.receiverShard);
+        }
+    }
+
     /** Hears that a sender in another shard has forgotten a channel. */
     void hearEnd(CatchUp.Mark end) {
         Inbox inbox = inboxes.find(end.channel());

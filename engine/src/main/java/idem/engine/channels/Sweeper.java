@@ -2,8 +2,9 @@ package idem.engine.channels;
 
 import idem.engine.links.Links;
 import idem.verifier.program.ObjectIds;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /**
@@ -12,11 +13,14 @@ import java.util.function.LongPredicate;
  * <p>An inbox is all that tells a repeat from a new request, so it may go only when its sender can never send again,
  * even in a replay: the sender was done with the channel in a committed checkpoint, and no batch in that checkpoint has
  * any of its words.
+ *
+ * <p>A child that has retired has sent all that it ever will, in any replay. So it was done with a channel in the committed
+ * checkpoint if it has sent nothing there since, even though it was alive then. That lets a chain go without a commit for each link.
  */
 public final class Sweeper {
     private final Post post;
     private final Links links;
-    private final List<Outbox> done = new ArrayList<>();
+    private final Set<Channel> unreferenced = new HashSet<>();
 
     public Sweeper(Post post, Links links) {
         this.post = post;
@@ -25,25 +29,49 @@ public final class Sweeper {
 
     /** Notes the channels that are done with, just after a checkpoint has marked those with references. */
     public void checkpoint(LongPredicate isAlive) {
-        done.clear();
+        unreferenced.clear();
         post.overdrafts.keySet().removeIf(sender -> !isAlive.test(sender));
         for (Outbox outbox : post.outboxes()) {
-            long sender = outbox.channel.sender();
-            if ((Post.isFromParent(outbox.channel) && !outbox.referenced)
-                    || (ObjectIds.isChild(sender) && !isAlive.test(sender))) {
-                done.add(outbox);
+            if (Post.isFromParent(outbox.channel) && !outbox.referenced) {
+                unreferenced.add(outbox.channel);
             }
             outbox.referenced = false;
+            outbox.checkpointedPosition = outbox.position;
         }
     }
 
     /** Call once that checkpoint is committed and the links are trimmed. */
-    public void commit() {
-        for (Outbox outbox : done) {
-            if (post.isLocal(outbox) || links.isDurable(outbox.receiverShard, outbox.lastBatch)) {
-                post.forget(outbox);
+    public void commit(LongPredicate isAlive) {
+        for (Outbox outbox : List.copyOf(post.outboxes())) {
+            outbox.committedPosition = outbox.checkpointedPosition;
+            long sender = outbox.channel.sender();
+            boolean retired = ObjectIds.isChild(sender) && !isAlive.test(sender);
+            if (retired ? isAsCommitted(outbox) : unreferenced.contains(outbox.channel)) {
+                var _ = forgetIfDurable(outbox);
             }
         }
-        done.clear();
+        unreferenced.clear();
+    }
+
+    /** Hears that a child has retired, once its last turn has ended. It has spawned so many {@code children}. */
+    public void retired(long child, long children) {
+        for (long k = 0; k < children; k++) {
+            Outbox outbox = post.outboxes.get(Channel.requests(child, ObjectIds.child(child, k)));
+            if (outbox != null && isAsCommitted(outbox) && forgetIfDurable(outbox)) {
+                post.hurryNotes(outbox);
+            }
+        }
+    }
+
+    private static boolean isAsCommitted(Outbox outbox) {
+        return outbox.position == outbox.committedPosition && outbox.size() == 0;
+    }
+
+    private boolean forgetIfDurable(Outbox outbox) {
+        boolean durable = post.isLocal(outbox) || links.isDurable(outbox.receiverShard, outbox.lastBatch);
+        if (durable) {
+            post.forget(outbox);
+        }
+        return durable;
     }
 }

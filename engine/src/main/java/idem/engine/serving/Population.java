@@ -8,6 +8,7 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
 import idem.engine.channels.Post;
+import idem.engine.channels.Sweeper;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.PartImages;
@@ -32,6 +33,7 @@ public final class Population implements Post.Nursery {
 
     private final LoadedProgram program;
     private final Post post;
+    private final Sweeper sweeper;
     private final FutureTable futures;
     private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
@@ -51,11 +53,13 @@ public final class Population implements Post.Nursery {
 
     Children retired = Children.NONE;
     Thrown thrown = Thrown.NONE;
-    final ChildMemory childMemory;
+    private final ChildMemory childMemory;
 
-    public Population(LoadedProgram program, Post post, FutureTable futures, Tracer tracer, long queueBytes) {
+    public Population(
+            LoadedProgram program, Post post, Sweeper sweeper, FutureTable futures, Tracer tracer, long queueBytes) {
         this.program = program;
         this.post = post;
+        this.sweeper = sweeper;
         this.futures = futures;
         this.tracer = tracer;
         var parts = new PartImages(futures);
@@ -190,6 +194,14 @@ public final class Population implements Post.Nursery {
             retired = retired.plus(Children.of(child.id, child.served, child.history));
             post.drop(child.inboxes[0]);
             child.state = null;
+        }
+    }
+
+    /** Hears that a child's turn has ended between two requests, and that what it wrote has been passed on. */
+    void rested(ActiveObject child) {
+        childMemory.rested(child);
+        if (child.released && !isAlive(child.id)) {
+            sweeper.retired(child.id, child.children);
         }
     }
 

@@ -96,7 +96,7 @@ public final class Server {
                 object.runnerId = 0;
                 post.endTurn();
                 if (ObjectIds.isChild(object.id) && object.suspended == null) {
-                    population.childMemory.rested(object);
+                    population.rested(object);
                 }
                 lookIfClassMayChange(object);
             }

@@ -153,8 +153,8 @@ public final class Shard {
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
         arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
         sweeper = new Sweeper(post, links);
-        population =
-                new Population(program, post, futures, tracer, world.tuning().queueBytes());
+        population = new Population(
+                program, post, sweeper, futures, tracer, world.tuning().queueBytes());
         post.tell(population);
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
@@ -250,7 +250,7 @@ public final class Shard {
                 links.commit();
                 subscriptions.commit(next.committed(), futures);
                 futures.commitSightings(population::isYetToMake);
-                sweeper.commit();
+                sweeper.commit(population::isAlive);
                 post.commit();
                 population.commit();
                 meter.commit();

@@ -141,7 +141,6 @@ class OpenMemoryBugsTest {
 
     /** Only 31 children are in use at a time. The backlog's limit is 2 MiB. */
     @Test
-    @OpenBug(name = "kept-children-go-one-level-a-commit", symptom = FULLEST)
     void childrenThatDeadChildrenKeptAreCountedToo() {
         var script = onSmallNode(Litters.workload(Litters.Kept.CHAIN, 600));
 
