@@ -197,6 +197,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-joins-the-wrong-strings](bug-jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-reads-an-array-after-it-has-changed](bug-jit-reads-an-array-after-it-has-changed.md): A hash, a comparison or a copy of an array saw a later store.
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
+- [kept-children-go-one-level-a-commit](bug-kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-task-holds-its-shard](bug-large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
