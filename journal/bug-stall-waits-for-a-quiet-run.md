@@ -1,14 +1,27 @@
-# A stall of flow control lasts for as long as any other object works
+# A stall of flow control lasted for as long as any other object worked
 
-**This has not been mended.** A run that ends gives the right answer, only later. One that never ends may never save a result that it should.
-
-**Found by** a tester, by reading.
+**Found by** a tester, by reading. That a kill could bring it about was an independent review's lead.
 
 **How it showed.** In the simulator, a sender must queue 800 KB of requests before their receiver can go on. In a quiet run the receiver's result was saved after 1.6 s. Beside an unrelated object that calls itself 20,000 times, it took 21 s.
 With a million calls it was not saved in a minute, and no sender got more credit.
 
-**Cause.** A sender gets more credit only after two epochs in which nothing in the whole run has moved (`TerminationDetector`).
+A replay could meet such a stall where the first execution had not. Its commits fall elsewhere, so an overdraft may lapse before it is needed again. It then never
+caught up, and [the gate](bug-replay-misleads-other-shards.md) withheld all the run's results, those of the busy object too.
 
-**What was tried.** Nothing. More credit for any sender that has long been held would let a slow receiver's queue grow without bound. A fix must find the cycle of waits among just the objects that are in it.
+**Cause.** A sender got more credit only after two epochs in which nothing in the whole run had moved (`TerminationDetector`).
 
-**Test.** `StallBesideWorkTest`, of which one case is expected to fail.
+**Fix.** An object that can't move waits for exactly one other: its receiver, the sender that it must serve, or whoever was called for a future. So a sender that four commits have found held back
+sends an `Inquiry` along those waits, for each channel whose credit it has overrun (`StallFinder`). Each step carries the position that is awaited, and the inquiry is dropped if those words or that credit have left
+already, or if it meets an object that can run, or a task. If it comes to a cycle, or to an object that will never move, the channel is stuck. Once the stuck channels alone have spent the sender's overdraft, that is widened as a
+stall of the whole run would widen it. So the queue of a receiver that is only slow stays as it was, which more credit for any long wait would not have done.
+
+Inquiries go from host to host, outside the links. They are in no log and no census, so they can't keep a run from seeming quiet, and the older way still undoes whatever they miss. An inquiry can only give credit, which changes no history.
+Reports of every wait to the coordinator were not built, since they would grow with the objects.
+
+What is left is time, until the run is quiet, and by reasoning only. An inquiry is given up after 4,096 steps, at the future of a call that was made to an object known to have halted, and at a name
+that both a wired object and the caller's child have. It follows a held sender only to the channel that stopped it, so one that passes a second sender with an overdraft may find a cycle which that sender's other receivers would have undone in time.
+
+**Test.** `StallBesideWorkTest` and `StallFinderTest`: six kinds of wait, three slow receivers whose senders get no more, and the replay. Without the fix, all fail that expect more credit.
+
+**Cost.** A look at each object at a commit. A channel that has been full for four commits costs a small packet for each step, at each further commit. Each widening takes four commits. A sender whose receiver will never serve it
+now fills the heap beside a busy object, as it did in a quiet run. Packets changed, and no stored format did.

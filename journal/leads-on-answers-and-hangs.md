@@ -21,11 +21,13 @@ An independent review of `1aa4a72` listed what it had seen once, or only suspect
 | An uncommitted end that outranks a committed one | `RunListing` prefers a confirmed end with as many results. |
 
 ## Proved
-A tester's later lead: [a stall is undone only in a quiet run](bug-stall-waits-for-a-quiet-run.md).
+A tester's later lead: [a stall was undone only in a quiet run](bug-stall-waits-for-a-quiet-run.md), which could also keep a replay with less credit from catching up. Both are fixed.
 
 ## Dismissed
 - **A deadlock of class initializers in a restore.** [None was found](class-initializers-in-a-restore.md).
 - **A formatter's cache of zones' names.** A static formatter that has parsed such a name, and a copy for another locale, give Java's answer across restores (`AsInPlainJavaTest`). A race between two objects was not staged; an entry that it lost would be computed again.
+- **An inbox's attached futures, after a replay or a restore.** Reading needs only that the queued words' futures are a subsequence of those attached, by name. Every segment lists all of its own, so a repeat only adds some, and a run that is cut by an overlap
+  keeps its future. A checkpoint has the list from the one being read onwards, and it is dropped only when the queue is empty.
 - **An upload that begins again after each reset.** That costs time only while the resets go on.
 - **Trial placers that made no progress.** A round of moves now waits for the last one's shards to run, and none of [10,000 schedules](ten-thousand-schedules.md) was stuck in that way.
 

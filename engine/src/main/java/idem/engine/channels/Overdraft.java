@@ -5,8 +5,8 @@ import idem.engine.snapshot.ImageWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far one sender may overrun its credit, on all its channels together, because the run has stalled while it was held
- * back. So a queue can grow as deep as the program needs, and no other sender's does.
+ * How far one sender may overrun its credit, on all its channels together, because it was held back in a
+ * stall. So a queue can grow as deep as the program needs, and no other sender's does.
  *
  * <p>One that goes unused lapses. The next stall brings all of it back, so a need that recurs is not learnt again by doubling.
  */
@@ -20,9 +20,13 @@ final class Overdraft {
     private int idleCommits;
     private @Nullable Runnable waiter;
 
+    long allowedWords() {
+        return lapsed ? 0 : limitWords;
+    }
+
     /** Returns what is left, which is negative if the sender must wait. */
     long leftWords() {
-        return (lapsed ? 0 : limitWords) - drawnWords;
+        return allowedWords() - drawnWords;
     }
 
     /** Takes more words, or gives some back. */

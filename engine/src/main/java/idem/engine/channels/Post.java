@@ -159,6 +159,16 @@ public final class Post {
         outboxes.values().forEach(outbox -> outbox.credit(0));
     }
 
+    /** As {@link #allowSlack}, for one sender, which has {@code overrun} the credit of these outboxes. */
+    void widen(long sender, List<Outbox> overrun, long words) {
+        Overdraft overdraft = overdrafts.computeIfAbsent(sender, _ -> new Overdraft());
+        for (Outbox outbox : overrun) {
+            var _ = outbox.spareWords();
+        }
+        overdraft.widenIfSpent(words, queueBudgetWords);
+        overrun.forEach(outbox -> outbox.credit(0));
+    }
+
     public long queuedBytes() {
         return queuedWords * Integer.BYTES + spooledBytes;
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cell extends NamedFuture<Object> {
     public static final Cell[] NONE = {};
+    public static final String TASK_CALLEE = "Idem";
+    public static final String TASK_METHOD = "task";
 
     /** A longer value costs more to copy into every batch that mentions it than to fetch. */
     private static final int MOST_INLINE_WORDS = 256;
@@ -96,6 +98,21 @@ public final class Cell extends NamedFuture<Object> {
     /** Describes the request that this is the future of, for a deadlock report. */
     public String origin() {
         return Wait.replyOf(callee, method);
+    }
+
+    /** Names the future whose value this one will have, as far as its forwarding is known. */
+    public FutureName awaited() {
+        return end().name();
+    }
+
+    /** Returns the name of the object that was called, or an empty one if that is not known here. */
+    public String callee() {
+        return callee;
+    }
+
+    /** A message may have brought a task's future a second cell, which has no producer. */
+    public boolean isOfTask() {
+        return callee.equals(TASK_CALLEE) && method.equals(TASK_METHOD);
     }
 
     public void producedBy(Producer task) {

@@ -230,6 +230,11 @@ public final class FutureTable {
                 this::settled);
     }
 
+    public @Nullable Cell withoutValue(FutureName name) {
+        Cell cell = cells.get(name);
+        return cell == null || cell.hasValue() ? null : cell;
+    }
+
     public boolean isWanted(FutureName name) {
         Cell cell = cells.get(name);
         return cell != null && !isHomeOf(cell) && !cell.isSettled() && !cell.dormant;

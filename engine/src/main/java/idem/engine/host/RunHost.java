@@ -15,6 +15,7 @@ import idem.engine.ports.Network;
 import idem.engine.ports.Room;
 import idem.engine.ports.Threads;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.Inquiry;
 import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.Succession;
@@ -385,6 +386,12 @@ public final class RunHost implements AutoCloseable {
                 }
             }
             case Direction.OfferAgain again -> tell(again.shard(), again.incarnation(), Shard::offerAgain);
+            case Direction.Inquire(int index, Inquiry inquiry) -> {
+                ShardRunner runner = runners.get(index);
+                if (runner != null) {
+                    runner.send(shard -> shard.pursue(inquiry));
+                }
+            }
             case Direction.Poll(long number) -> {
                 if (reporter.hearPoll(number)) {
                     report();

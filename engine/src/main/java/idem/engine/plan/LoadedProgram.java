@@ -8,10 +8,13 @@ import idem.engine.trace.Naming;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.ObjectIds;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A run's program as one node has loaded it. It is immutable, and all the node's shards share it. */
 public final class LoadedProgram implements Naming {
@@ -26,6 +29,9 @@ public final class LoadedProgram implements Naming {
     private final Protocols protocols;
     private final ResumePoints resumePoints;
     private final GraphRules rules;
+
+    /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
+    private volatile long @Nullable [] idsByName;
 
     public LoadedProgram(byte[] encodedPlan) {
         Plan plan = Plan.decode(encodedPlan);
@@ -64,6 +70,24 @@ public final class LoadedProgram implements Naming {
     @Override
     public String nameOf(long wiredId) {
         return names.get((int) wiredId);
+    }
+
+    /** Finds the wired object of that name. */
+    public OptionalLong idOf(String name) {
+        long[] index = idsByName;
+        if (index == null) {
+            index = IntStream.range(0, names.size())
+                    .mapToLong(id -> (long) names.get(id).hashCode() << Integer.SIZE | id)
+                    .sorted()
+                    .toArray();
+            idsByName = index;
+        }
+        int found = Arrays.binarySearch(index, (long) name.hashCode() << Integer.SIZE);
+        return Arrays.stream(index, found < 0 ? ~found : found, index.length)
+                .takeWhile(entry -> entry >> Integer.SIZE == name.hashCode())
+                .map(entry -> (int) entry)
+                .filter(id -> nameOf(id).equals(name))
+                .findFirst();
     }
 
     @Override

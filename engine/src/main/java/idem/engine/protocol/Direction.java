@@ -50,6 +50,9 @@ public sealed interface Direction {
     /** From a successor to the shard, once it has all that was offered. */
     record Prefetched(Offer.Id offer) implements Direction {}
 
+    /** From one shard to the next that can answer it. */
+    record Inquire(int shard, Inquiry inquiry) implements Direction {}
+
     /** The host has more tasks waiting than others do. */
     record Lend(List<Lending.Share> shares) implements Direction {}
 

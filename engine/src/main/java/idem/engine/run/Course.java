@@ -29,7 +29,7 @@ public record Course(
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 
-    private static final long LEAST_SLACK_WORDS = 1 << 15;
+    public static final long LEAST_SLACK_WORDS = 1 << 15;
 
     static Course unplaced(int shards) {
         return new Course(

@@ -95,6 +95,9 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Nullable
     Outbox heldBy;
 
+    /** The commits that have found it held back since it last went on. */
+    int commitsHeld;
+
     /** For {@link ChildMemory}: the turns that have ended between requests, and the most that it has been seen to hold. */
     long rests;
 

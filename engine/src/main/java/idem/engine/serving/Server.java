@@ -170,6 +170,7 @@ public final class Server {
             return false;
         }
         object.heldBy = null;
+        object.commitsHeld = 0;
         return true;
     }
 

@@ -31,6 +31,7 @@ import idem.engine.ports.SharedBytes;
 import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.Inquiry;
 import idem.engine.protocol.Report;
 import idem.engine.run.Course;
 import idem.engine.run.Owner;
@@ -44,6 +45,7 @@ import idem.engine.serving.Population;
 import idem.engine.serving.PopulationImage;
 import idem.engine.serving.Server;
 import idem.engine.serving.Services;
+import idem.engine.serving.StallFinder;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import idem.engine.snapshot.ImageReader;
@@ -94,6 +96,7 @@ public final class Shard {
     private final Results results;
     private final Services services;
     private final Server server;
+    private final StallFinder stalls;
     private final TaskQueue tasks;
     private final TaskRunner taskRunner;
     private final Checkpoints checkpoints;
@@ -166,6 +169,7 @@ public final class Shard {
         services = new Services(population, tasks, results::add);
         server = new Server(
                 population, services, this::isSliceOver, world.tuning().roundTrips());
+        stalls = new StallFinder(index, population, this::passOn);
         checkpoints = new Checkpoints(index, world, driver, links);
         interims = new Interims(index, incarnation, world, checkpoints);
     }
@@ -259,6 +263,7 @@ public final class Shard {
             links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
                 post.allowSlack(next.slackWords());
+                stalls.commit();
             }
             if (!outlook.owners().equals(owners)) {
                 List<Owner> before = owners;
@@ -273,6 +278,10 @@ public final class Shard {
     /** Hears that every pin of {@code epoch} has reached its home. */
     public void pinsArrived(int epoch) {
         checkpoints.storeDeferred(epoch, name -> subscriptions.isPinned(name, epoch));
+    }
+
+    public void pursue(Inquiry inquiry) {
+        stalls.pursue(inquiry);
     }
 
     public void saved(String lastResult) {
@@ -764,6 +773,10 @@ public final class Shard {
 
     private boolean isHomeOf(FutureName name) {
         return world.program().shardOf(name.caller()) == index;
+    }
+
+    private void passOn(Inquiry inquiry, int shard) {
+        world.network().toHost(links.nodeOf(shard), new Direction.Inquire(shard, inquiry).toPacket());
     }
 
     private void await(Cell future) {

@@ -162,7 +162,7 @@ public final class TaskQueue extends TaskSource {
     }
 
     OwnTask add(FutureName name, Class<?> function, int[] argument) {
-        var task = new OwnTask(this, futures.call(name, "Idem", "task"), function, argument);
+        var task = new OwnTask(this, futures.call(name, Cell.TASK_CALLEE, Cell.TASK_METHOD), function, argument);
         task.future.producedBy(task);
         task.recipe = costs.lendableNs() > 0 ? argument : null;
         background.add(task);

@@ -8,7 +8,6 @@ import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Sizes;
@@ -24,7 +23,6 @@ class StallBesideWorkTest {
     }
 
     @Test
-    @OpenBug(name = "stall-waits-for-a-quiet-run", symptom = SAVED)
     void soIsOneBesideAnObjectThatKeepsWorking() {
         assertSavedBeside(1_000_000);
     }

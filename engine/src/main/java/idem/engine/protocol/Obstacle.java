@@ -1,0 +1,22 @@
+package idem.engine.protocol;
+
+/** The one thing that an object which can't move is waiting for. */
+public sealed interface Obstacle {
+    /** Returns the object whose shard knows what that, in turn, waits for. */
+    long object();
+
+    /** Its receiver must invite words past {@code limit}. */
+    record Credit(long sender, long object, long limit) implements Obstacle {}
+
+    /** An object must send it requests, or replies, past those that it has {@code received}. */
+    record Words(long object, long receiver, boolean replies, long received) implements Obstacle {}
+
+    /** One of an object's futures must be filled. */
+    record Value(long object, long number) implements Obstacle {}
+
+    /** An object that replays must get further. */
+    record Replay(long object) implements Obstacle {}
+
+    /** Nothing will come. The {@code object} is the one that asked. */
+    record Standstill(long object) implements Obstacle {}
+}

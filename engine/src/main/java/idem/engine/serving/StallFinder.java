@@ -1,0 +1,162 @@
+package idem.engine.serving;
+
+import idem.engine.channels.Channel;
+import idem.engine.channels.Jams;
+import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
+import idem.engine.protocol.Inquiry;
+import idem.engine.protocol.Obstacle;
+import idem.verifier.program.ObjectIds;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the stalls of flow control that only some objects are in, while others keep the run from being quiet.
+ *
+ * <p>An object that can't move waits for just one other. So an {@link Inquiry} follows those waits from a sender that has long
+ * been held back. It is dropped at an object that can move, or that has already sent what is awaited. If it comes to a cycle, or to an
+ * object that will never move again, the sender is given more, as it would be once the whole run stood still.
+ *
+ * <p>An inquiry is in no log, and counts as no activity. One that is lost is made again after the next commit.
+ */
+public final class StallFinder {
+    /** A quiet run has undone its stall by then. */
+    private static final int COMMITS_BEFORE_INQUIRY = 4;
+
+    private static final int MOST_STEPS = 1 << 12;
+
+    private final int shard;
+    private final Population population;
+    private final Jams jams;
+    private final ObjIntConsumer<Inquiry> toShard;
+
+    public StallFinder(int shard, Population population, ObjIntConsumer<Inquiry> toShard) {
+        this.shard = shard;
+        this.population = population;
+        this.toShard = toShard;
+        jams = new Jams(population.post());
+    }
+
+    public void commit() {
+        Set<Long> longHeld = new HashSet<>();
+        for (ActiveObject object : population.objects()) {
+            if (object.heldBy != null && ++object.commitsHeld >= COMMITS_BEFORE_INQUIRY) {
+                longHeld.add(object.id);
+            }
+        }
+        jams.keepOnly(longHeld).forEach(lacked -> pursue(Inquiry.into(lacked)));
+    }
+
+    /** Takes an inquiry as far as this shard can. */
+    public void pursue(Inquiry received) {
+        for (Inquiry inquiry = received; inquiry.steps() <= MOST_STEPS; ) {
+            int home = population.program().shardOf(inquiry.latest().object());
+            if (home != shard) {
+                toShard.accept(inquiry, home);
+                return;
+            }
+            if (inquiry.latest() instanceof Obstacle.Standstill) {
+                conclude(inquiry.lacked());
+                return;
+            }
+            Obstacle next = behind(inquiry.latest(), inquiry.lacked().sender());
+            if (next == null) {
+                return;
+            }
+            inquiry = inquiry.then(next);
+        }
+    }
+
+    private void conclude(Obstacle.Credit lacked) {
+        ActiveObject sender = population.find(lacked.sender());
+        if (sender != null && sender.heldBy != null && !sender.queued && sender.commitsHeld >= COMMITS_BEFORE_INQUIRY) {
+            jams.hearStuck(lacked, sender.heldBy);
+        }
+    }
+
+    /** Returns what keeps an obstacle from being removed, or null if perhaps nothing does. */
+    private @Nullable Obstacle behind(Obstacle obstacle, long asker) {
+        return switch (obstacle) {
+            case Obstacle.Credit credit when jams.isOnItsWay(credit) || hasHalted(credit.object()) -> null;
+            case Obstacle.Words words when jams.areOnTheirWay(words) -> null;
+            case Obstacle.Value(long caller, long number) -> obstacleOf(new FutureName(caller, number));
+            default -> obstacleOf(population.find(obstacle.object()), asker);
+        };
+    }
+
+    /** Such an object serves nothing, but gives credit for all that comes. */
+    private boolean hasHalted(long id) {
+        ActiveObject object = population.find(id);
+        return object != null && object.failure != null;
+    }
+
+    private @Nullable Obstacle obstacleOf(@Nullable ActiveObject object, long asker) {
+        if (object == null || object.queued || population.futures().borrowed().holdsBlanks(object.id)) {
+            return null;
+        }
+        if (object.heldBy != null) {
+            return Jams.creditFor(object.heldBy);
+        }
+        Suspended request = object.suspended;
+        if (request != null && request.reason() != Suspended.Reason.SERVE) {
+            return object.awaitedFuture == null ? null : valueOf(object.awaitedFuture.awaited());
+        }
+        long sender = request != null ? request.awaitedSender() : senderAwaitedBy(object);
+        return sender < 0 ? new Obstacle.Standstill(asker) : jams.wordsFor(Channel.requests(sender, object.id));
+    }
+
+    private static long senderAwaitedBy(ActiveObject object) {
+        if (object.failure != null) {
+            return ActiveObject.NOBODY;
+        }
+        if (object.merge != null) {
+            return object.merge.awaitedSender();
+        }
+        if (object.chosen != ActiveObject.NOT_CHOSEN) {
+            return object.chosen;
+        }
+        return object.inboxes.length == 0 ? ActiveObject.NOBODY : object.inboxes[0].sender();
+    }
+
+    private @Nullable Obstacle obstacleOf(FutureName future) {
+        Cell cell = population.futures().withoutValue(future);
+        if (cell == null) {
+            return null;
+        }
+        if (!cell.awaited().equals(future)) {
+            return valueOf(cell.awaited());
+        }
+        if (population.isYetToMake(future)) {
+            return new Obstacle.Replay(future.caller());
+        }
+        OptionalLong callee = cell.isOfTask() ? OptionalLong.empty() : calleeOf(future.caller(), cell.callee());
+        return callee.isEmpty() ? null : jams.wordsFor(new Channel(callee.getAsLong(), future.caller(), true));
+    }
+
+    /** An object calls only itself, its children and wired objects, of which one may have the name of such a child. */
+    private OptionalLong calleeOf(long callerId, String name) {
+        ActiveObject caller = population.find(callerId);
+        if (caller != null && caller.name.equals(name)) {
+            return OptionalLong.of(callerId);
+        }
+        boolean mayBeChild = ObjectIds.isChild(callerId)
+                || (caller != null && caller.children > 0 && name.startsWith(caller.name + "/"));
+        OptionalLong wired = ObjectIds.isChild(callerId)
+                ? OptionalLong.empty()
+                : population.program().idOf(name);
+        if (!mayBeChild) {
+            return wired;
+        }
+        String number = name.substring(name.lastIndexOf('/') + 1);
+        return wired.isEmpty() && number.matches("[0-9]{1,18}")
+                ? OptionalLong.of(ObjectIds.child(callerId, Long.parseLong(number)))
+                : OptionalLong.empty();
+    }
+
+    private static Obstacle valueOf(FutureName future) {
+        return new Obstacle.Value(future.caller(), future.number());
+    }
+}
