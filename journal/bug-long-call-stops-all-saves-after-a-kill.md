@@ -22,6 +22,6 @@ What is left is time, never a wrong result. Saving still waits for the call to r
 - Other shards can't get a core because of it.
 
 **Test.** `LongCallTest`. Its first case saved nothing without the fix. The second shows that the gate still holds for a shard with words to compare, and that the run says so.
-The third is the open part.
+The third is the open part. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.
 
 **Cost.** A lookup in a set for each batch and parcel, which was not measured. No packet, format or reading of the clock changed, but for earlier reports from a host with such a shard.
