@@ -185,6 +185,23 @@ class RelayTest {
         assertThat(deliveries).isEmpty();
     }
 
+    @Test
+    void norIsItPassedOnToASubscriberThatWasReferredToIt() {
+        var parcel =
+                new Parcel(ORIGIN, List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
+        List.of(1, 2).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
+        inFlight.clear();
+        relays.get(HOME).spread(parcel, List.of(1));
+        carry(_ -> false);
+
+        homeHasRestarted = true;
+        relays.get(HOME).refer(1, 2, NAME);
+        List<Packet> toHome = new ArrayList<>();
+        carry(packet -> packet.to() == HOME && toHome.add(packet));
+
+        assertThat(toHome).extracting(packet -> PacketKind.of(packet.bytes())).containsExactly(PacketKind.SUBSCRIPTION);
+    }
+
     private void spreadToAll(Predicate<Packet> lost) {
         List<Integer> subscribers = IntStream.range(1, NODES).boxed().toList();
         subscribers.forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));

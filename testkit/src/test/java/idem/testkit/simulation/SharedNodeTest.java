@@ -45,6 +45,16 @@ class SharedNodeTest {
         GatheringTest.assertFinishes(printing());
     }
 
+    /** One run can't take the part that is meant for images, but the next can. */
+    @Test
+    void andBesideSeveral() {
+        for (int stuck = 0; stuck < 3; stuck++) {
+            pauseTheOtherNodes(printing());
+        }
+
+        GatheringTest.assertFinishes(printing());
+    }
+
     private Script printing() {
         var settings = new HostSettings(1, LIMIT_BYTES, Script.TUNING);
         var script = new Script(
