@@ -21,6 +21,9 @@ What is left is time, never a wrong result. Saving still waits for the call to r
 - A replay needs words, a value or a receipt from it, or it has yet to hear that one of its results is saved.
 - Other shards can't get a core because of it.
 
+Two ways to narrow the first case were considered, and neither was built. The host could compare a replay's words itself, but that is a second copy of each inbox's position and hash, kept outside the shard, and
+it would have to be as right as the first. Or a shard that has agreed could forget the replaced sources, but the host reads that set from another thread, and a source that it missed would open the gate wrongly.
+
 **Test.** `LongCallTest`. Its first case saved nothing without the fix. The second shows that the gate still holds for a shard with words to compare, and that the run says so.
 The third is the open part. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.
 
