@@ -2,7 +2,7 @@
 
 **This bug is open.** Nothing is lost by it.
 
-**Found by** [random schedules with wider faults](ten-thousand-schedules.md), in about one of 300.
+**Found by** [random schedules with wider faults](ten-thousand-schedules.md), in about one of 400.
 
 **How it shows.** Three of five founders elect the first leader, and the other two are down before they hear of it. Then the three stop, and one comes back empty. One disk is stale, and every node answers, but there is no leader.
 

@@ -14,6 +14,6 @@ Its Raft calls and surveys then go through the first that succeeds, until the li
 It can lose a call, or hold it up while it is paused. A late request meets the same fence and terms as one from a paused sender, and a late answer finds that its call has timed out. Both hops are within one era.
 An offer of a seat takes no detour, since one that came very late could make a seat twice.
 
-**Test.** `BrokenLinkTest` in the simulator, and `PairLinkTest` on Ratis. In 160 more schedules the link broke one way or both, either end restarted or not, and the third node came back whole or empty. Each committed within 10 s of its return.
+**Test.** `BrokenLinkTest` in the simulator, and `PairLinkTest` on Ratis. In 274 more schedules the link broke one way or both, either end restarted or not, and the third node came back whole or empty. Each committed within 11 s of its return.
 
 **Cost.** One new kind of request. A pair without a leader sends a few more greetings a second. A third node that never joined, and knows only the voter with the shorter log, is of no help.

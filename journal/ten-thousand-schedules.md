@@ -20,3 +20,19 @@ Seed 352971422050276, which once forked the history, passes with the usual gener
 
 Another 4,969, from seed 4200000000, ran after the first of the later fixes of the control group and of flow control. None broke P1, P2, P3 or P5. By their last states, those that did not end were the wait of a new group, and one of `fanout`.
 Of 2,769 more on `6c3cbc53`, from seed 4300000000, none broke those promises either. By their last states, those that did not end were that wait, and one pair with a broken link.
+
+A last search had the same faults, and drew its mixes of them anew. **None of its 7,112 schedules broke P1, P2, P3 or P5, or forked the history.** They were judged by their last states, unless this says otherwise.
+
+| | on `4a5b219a`, from seed 5100000000 | on `05ff0739`, from seed 5200000000 |
+| --- | --- | --- |
+| They passed. | 3,363 | 3,490 |
+| They passed once a machine that never returned had been started on an empty disk. | 118 | 118 |
+| [A founder had missed the first election](bug-founder-that-missed-the-start-counts-as-lost.md). | 9 | 6 |
+| [A link was broken from the start](bug-broken-link-stops-the-founding.md), which has been fixed. | 6 | 0 |
+| `fanout` on one node outlasted the watchdog. That was not replayed with more patience. | 1 | 0 |
+| A lone voter waited for a partner that had been removed. | 0 | 1 |
+
+The last was replayed, as seed 5200002984. The voter had noted its partner, the node was removed before it took the seat, and the voter was killed before it had noted another. It then waits for that address, as [the table](../docs/failures.md#disks) says,
+and an empty disk there will do. The removal could wait until the note has gone. That has not been tried, and the case has no test.
+
+Of 400 fresh seeds of `GroupSchedulesTest`, from 7700000, one did not end: 7700309, in which a founder had missed the first election. It does the same on `9815d2ec`.
