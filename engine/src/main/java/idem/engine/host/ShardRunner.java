@@ -449,6 +449,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
         boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
+        running.setLacksRoom(lacksRoom);
         awaitsTasks = running.hasTooManyTasks();
         paused = lacksRoom || awaitsTasks;
         if (awaitsTasks || !running.hasAwakeObjects()) {

@@ -253,6 +253,7 @@ public final class Shard {
                 sweeper.commit(population::isAlive);
                 post.commit();
                 population.commit();
+                tasks.commit();
                 meter.commit();
                 interims.committed(enteredNs);
             }
@@ -367,7 +368,7 @@ public final class Shard {
 
     /** Does a slice of that work, and returns how long it has had the thread. */
     public long run(Work work) {
-        if (work == Work.TASKS && tasks.size() > 0) {
+        if (work == Work.TASKS && tasks.size() > 0 && !tasks.isHeldBack()) {
             beginSlice(work);
             int tasksBefore = tasks.size();
             taskRunner.runSlice();
@@ -476,10 +477,15 @@ public final class Shard {
         return hasAwakeObjects() || tasks.size() > 0;
     }
 
-    /** Says what it could do with a worker. Tasks add nothing to the backlog, so they go on when objects may not. */
+    /** Says what it could do with a worker. Tasks go on when objects may not, unless their results add much to the backlog. */
     public Demand demand(boolean objectsMayRun) {
         boolean objects = objectsMayRun && hasAwakeObjects();
         return new Demand(objects, objects ? population.phase() : null, tasks.next());
+    }
+
+    /** Hears whether its objects must wait for a commit. */
+    public void setLacksRoom(boolean lacksRoom) {
+        tasks.setLacksRoom(lacksRoom);
     }
 
     /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */

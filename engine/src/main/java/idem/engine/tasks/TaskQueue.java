@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>When they take too much memory, the shard's objects wait for them, and so they are <em>pressed</em> one after another: run as if
  * somebody awaited them. One may never end, so after a while the next is pressed beside it. Each further one takes twice as long
  * to come, since a task that has been begun may hold much more than its argument.
+ *
+ * <p>Tasks go on while objects wait for a commit. But the result of one whose future was sent elsewhere joins the very backlog that
+ * stops its reader. So awaited tasks wait too, after a little for each commit, which no other shard can take from them.
  */
 public final class TaskQueue extends TaskSource {
     /** Results come back a loan at a time, so one holds about this much work. */
@@ -64,6 +67,10 @@ public final class TaskQueue extends TaskSource {
     private long argumentWords;
 
     private long finished;
+    private boolean lacksRoom;
+
+    /** Those of the results of awaited tasks, since the last commit. */
+    private long resultWords;
 
     /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply. */
     public TaskQueue(FutureTable futures, BiConsumer<FutureName, int[]> failures, long queueBytes, long sliceNs) {
@@ -103,6 +110,20 @@ public final class TaskQueue extends TaskSource {
         }
     }
 
+    /** Hears whether the shard's objects must wait for a commit. */
+    public void setLacksRoom(boolean lacks) {
+        lacksRoom = lacks;
+    }
+
+    public void commit() {
+        resultWords = 0;
+    }
+
+    /** Says whether the next task must wait, for room or for a commit. */
+    public boolean isHeldBack() {
+        return lacksRoom && hasAwaited() && Integer.BYTES * resultWords > limitBytes / BYTES_PER_QUEUE_BYTE;
+    }
+
     /** Counts the tasks that have been finished since the shard started here. */
     public long finished() {
         return finished;
@@ -114,7 +135,7 @@ public final class TaskQueue extends TaskSource {
 
     public @Nullable NextTask next() {
         OwnTask task = first();
-        if (task == null) {
+        if (task == null || isHeldBack()) {
             return null;
         }
         return new NextTask(task.awaited || !background.isEmpty() ? task.name.number() : Long.MAX_VALUE, task.awaited);
@@ -209,6 +230,7 @@ public final class TaskQueue extends TaskSource {
         size--;
         argumentWords -= pressed.remove(task) ? 0 : task.argumentWords;
         finished++;
+        resultWords += task.awaited ? reply.length : 0;
         task.finished = true;
         if (task.awaited || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * reply.length) {
             task.recipe = null;

@@ -122,6 +122,30 @@ class OpenMemoryBugsTest {
         assertThat(peakBytes(script, MS)).as(FULLEST).isLessThan(Floods.OfTasks.TASKS * Floods.BLOCK_BYTES / 2);
     }
 
+    /** The results take 25 MiB in all, and the disks are slow. */
+    @Test
+    void tasksDoNotFillTheHeapWhileTheirReaderWaitsForACommit() {
+        var settings = new HostSettings(1, 2 * MIB, Script.TUNING);
+        var script = new Script(
+                Workload.sized(Harvests.class, "tasks=200", "words=16384"),
+                new Conditions(1, 2, settings, MS / 10, MS, MS, 100 * MS, SECOND, 0, 0));
+
+        assertThat(peakBytes(script, 50 * MS)).as(FULLEST).isLessThan(8 * MIB);
+    }
+
+    @Test
+    void tasksThatAreHeldBackFinishUnderAnySchedule() {
+        Campaign campaign = Campaign.run(
+                Workload.sized(Harvests.class, "tasks=60", "words=1024").subject(),
+                Integer.getInteger("idem.skip", 0),
+                Integer.getInteger("idem.schedules", 30),
+                Math.min(6, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(campaign.failures())
+                .withFailMessage(() -> campaign.describeFailure(seed -> "-Didem.schedules=1 -Didem.skip=" + seed))
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"ARRAY", "SMALL_OBJECTS", "LATE_ARRAY"})
     void whatChildrenKeptIsCountedUntilTheyAreCollected(Litters.Kept kept) {
