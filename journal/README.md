@@ -223,6 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
 - [name-server-outage-stops-a-node-for-good](bug-name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
+- [names-of-deep-children-fill-the-heap](bug-names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](bug-new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](bug-new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.

@@ -38,5 +38,6 @@ A tester's later lead: [a stall is undone only in a quiet run](bug-stall-waits-f
 - A warm-up may take the port of a node that has yet to start.
 
 ## Limits, by reading
-None of these was staged again. Each would end in an error or cost time, and give no wrong answer: a chain of 50,000 children needs gigabytes for their names; a shard's checkpoint holds at most 2 GiB of new bytes;
+None of these was staged again. Each would end in an error or cost time, and give no wrong answer: a shard's checkpoint holds at most 2 GiB of new bytes;
 an input file is read whole to be hashed; a call of the JDK that never returns keeps its thread; and a checkpoint's age shows as 0 while no node with shards answers.
+One more, that a chain of 50,000 children needs gigabytes for their names, was [staged and fixed](bug-names-of-deep-children-fill-the-heap.md).

@@ -124,7 +124,7 @@ final class Run {
     Object spawn(
             WiredReference parent, long k, Class<?> type, Function<@Nullable Object, ?> constructor, Words argument) {
         long id = ObjectIds.child(parent.id(), k);
-        WiredReference address = new WiredReference(id, ObjectIds.childName(parent.name(), k), id);
+        WiredReference address = new WiredReference(id, ObjectIds.childName(parent.id(), parent.name(), k), id);
         Jitter jitter = new Jitter(perturbation, id);
         Chronicle chronicle = new Chronicle(id, tracers.get(id), childSums);
         chronicle.created(argument);

@@ -127,7 +127,7 @@ public final class Services extends Activity {
                 parent,
                 ObjectIds.child(parent.id, k),
                 population.program().protocol(type),
-                ObjectIds.childName(parent.name, k));
+                ObjectIds.childName(parent.id, parent.name, k));
         ((Outbox) child.outlet()).spawn(constructor.getClass().getName(), words);
         return child;
     }

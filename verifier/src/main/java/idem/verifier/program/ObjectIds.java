@@ -6,6 +6,7 @@ public final class ObjectIds {
     public static final long WIRING = -1;
 
     private static final long CHILD_BIT = 1L << 62;
+    private static final int LONGEST_PATH = 512;
 
     private ObjectIds() {}
 
@@ -18,9 +19,14 @@ public final class ObjectIds {
         return id >= CHILD_BIT;
     }
 
-    /** Returns the name of the {@code k}th child of the object named {@code parent}. */
-    public static String childName(String parent, long k) {
-        return parent + "/" + k;
+    /**
+     * Returns the name of an object's {@code k}th child: the path to it. Those of a chain would take the square of its length, so
+     * a long path is cut down to its first step and the parent's id.
+     */
+    public static String childName(long parent, String parentName, long k) {
+        int slash = isChild(parent) && parentName.length() > LONGEST_PATH ? parentName.indexOf('/') : -1;
+        String path = slash < 0 ? parentName : parentName.substring(0, slash) + "/~" + Long.toHexString(parent);
+        return path + "/" + k;
     }
 
     /** Scrambles 64 bits, one to one. */
