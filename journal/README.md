@@ -125,6 +125,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [callback-ignores-credit](bug-callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](bug-calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
 - [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
+- [chain-of-several-homes-is-forgotten-slowly](bug-chain-of-several-homes-is-forgotten-slowly.md): A chain of large values with several homes was forgotten at one value a commit.
 - [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-accepts-what-cannot-travel](bug-check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
 - [check-calls-a-constant-map](bug-check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.

@@ -9,9 +9,8 @@ So did a history that was dropped after every fifty steps.
 
 **Fix.** A shard pins its own large values only if its objects or queues lead to them. At the commit it also keeps those behind a value that another shard has pinned, as it does for small ones.
 
-**Still open,** as `chain-of-several-homes-is-forgotten-slowly`. A home must pin a value of *another* shard's before it knows whether anybody pins the one that names it. To wait for that would
-hold a live chain's checkpoint up for a round trip for each link. The coordinator could trace such chains if each checkpoint reported their links. That was not built.
+A chain that passes through several homes needed [a further fix](bug-chain-of-several-homes-is-forgotten-slowly.md).
 
-**Test.** `FutureTableTest`, of which two cases failed before, and `FutureChainsTest`. Its schedules of large values fail if the values behind a pinned one are not kept. One case is expected to fail.
+**Test.** `FutureTableTest`, of which two cases failed before, and `FutureChainsTest`. Its schedules of large values fail if the values behind a pinned one are not kept.
 
 **Cost.** A commit also walks the chains of large values that are pinned. No format changes.

@@ -109,7 +109,7 @@ public final class Arrivals {
     }
 
     private void pin(int fromShard, WordCursor in) {
-        for (Cell overdue : subscriptions.take(Pin.read(in), links.nodeOf(fromShard), post.futures())) {
+        for (Cell overdue : subscriptions.take(Pin.read(in), fromShard, links.nodeOf(fromShard), post.futures())) {
             dispatch.give(fromShard, overdue);
         }
     }

@@ -226,7 +226,7 @@ public final class Dispatch {
     }
 
     /** Has the notes for a shard sent as credit is that its sender is waiting for. */
-    void hurry(int receiverShard) {
+    public void hurry(int receiverShard) {
         to(receiverShard).creditSlackNs = OptionalLong.of(0);
     }
 

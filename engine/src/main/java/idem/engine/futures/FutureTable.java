@@ -40,6 +40,9 @@ public final class FutureTable {
     /** Its own links that messages have named since the last checkpoint, which knows nothing of that. */
     private final Set<FutureName> spared = new HashSet<>();
 
+    /** Those of the values in use, in the latest image, to which only futures that are kept for others lead. */
+    private Set<FutureName> indirect = Set.of();
+
     private final RecentCells recent = new RecentCells();
     private final BorrowedParts borrowed = new BorrowedParts(this);
     private final Sightings sightings = new Sightings();
@@ -293,10 +296,17 @@ public final class FutureTable {
         held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
         sightings.write(out, deferred == null);
-        held.largeInUse().stream().filter(name -> !isHome.test(name.caller())).forEach(inUse::add);
         links.forEach(link -> inUse.add(link.name()));
+        indirect = new LinkedHashSet<>(held.largeInUse());
+        indirect.removeIf(name -> isHome.test(name.caller()) || inUse.contains(name));
+        inUse.addAll(indirect);
         releaseAllBut(inUse);
         return inUse;
+    }
+
+    /** Says whether the last {@link #save} returned a name only for the sake of futures that are kept for others. */
+    public boolean isIndirect(FutureName name) {
+        return indirect.contains(name);
     }
 
     /** Reads what {@link #save} wrote, once the rest of the image has got its cells from {@link #named}. */
@@ -382,6 +392,23 @@ public final class FutureTable {
                 cells.remove(name);
             }
         }
+    }
+
+    /** Names all the futures that those {@code names} lead to which are still kept. */
+    Set<FutureName> behind(List<FutureName> names) {
+        Set<Cell> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<FutureName> behind = new HashSet<>();
+        Deque<Cell> unvisited = new ArrayDeque<>();
+        names.stream().map(cells::get).filter(Objects::nonNull).forEach(unvisited::add);
+        while (!unvisited.isEmpty()) {
+            Cell cell = unvisited.remove();
+            if (visited.add(cell)) {
+                behind.add(cell.name());
+                Collections.addAll(unvisited, cell.nested);
+                unvisited.add(cell.end());
+            }
+        }
+        return behind;
     }
 
     /**

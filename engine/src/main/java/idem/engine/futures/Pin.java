@@ -6,39 +6,52 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
  * Asks a home to keep some futures past the commit of an epoch. They are consecutive ones of one caller's, since a
  * pipeline has every shard hold the same long stretch of them.
- *
- * @param lacking whether the shard is still waiting for their values
  */
-public record Pin(FutureName first, int count, int epoch, boolean lacking) {
+public record Pin(FutureName first, int count, int epoch, Kind kind) {
+    private static final Kind[] KINDS = Kind.values();
+
+    /** What the shard wants of the futures. Checkpoints hold these numbers. */
+    public enum Kind {
+        /** It may still read them, or pass them on. */
+        HELD,
+        /** It is waiting for their values. */
+        LACKING,
+        /** Only values that it keeps for others lead to them. */
+        INDIRECT,
+        /** It has forgotten those values since the commit, and so takes an indirect pin back. */
+        WITHDRAWN
+    }
+
     /** Covers some futures with the fewest pins. */
-    public static List<Pin> covering(Collection<FutureName> names, int epoch, Predicate<FutureName> isLacking) {
+    public static List<Pin> covering(Collection<FutureName> names, int epoch, Function<FutureName, Kind> kindOf) {
         List<Pin> pins = new ArrayList<>();
         names.stream()
                 .sorted(Comparator.comparingLong(FutureName::caller).thenComparingLong(FutureName::number))
                 .forEach(name -> {
-                    boolean lacking = isLacking.test(name);
-                    Pin last = !pins.isEmpty() && pins.getLast().goesOnTo(name, lacking) ? pins.removeLast() : null;
+                    Kind kind = kindOf.apply(name);
+                    Pin last = !pins.isEmpty() && pins.getLast().goesOnTo(name, kind) ? pins.removeLast() : null;
                     pins.add(
                             last == null
-                                    ? new Pin(name, 1, epoch, lacking)
-                                    : new Pin(last.first, last.count + 1, epoch, lacking));
+                                    ? new Pin(name, 1, epoch, kind)
+                                    : new Pin(last.first, last.count + 1, epoch, kind));
                 });
         return pins;
     }
 
     public static Pin read(WordCursor in) {
-        return new Pin(FutureName.read(in), in.getInt(), in.getInt(), in.getInt() != 0);
+        return new Pin(FutureName.read(in), in.getInt(), in.getInt(), KINDS[in.getInt()]);
     }
 
+    @SuppressWarnings("EnumOrdinal") // Kinds are only ever added.
     public void write(WordBuffer out) {
         first.write(out);
-        out.putInt(count).putInt(epoch).putInt(lacking ? 1 : 0);
+        out.putInt(count).putInt(epoch).putInt(kind.ordinal());
     }
 
     List<FutureName> names() {
@@ -47,7 +60,7 @@ public record Pin(FutureName first, int count, int epoch, boolean lacking) {
                 .toList();
     }
 
-    private boolean goesOnTo(FutureName name, boolean nameLacking) {
-        return name.caller() == first.caller() && name.number() == first.number() + count && nameLacking == lacking;
+    private boolean goesOnTo(FutureName name, Kind nameKind) {
+        return name.caller() == first.caller() && name.number() == first.number() + count && nameKind == kind;
     }
 }

@@ -5,6 +5,7 @@ import idem.engine.trace.Tracer;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's dealings with others over futures: what it wants, who wants its own, and which of those are pinned. None
  * of this is checkpointed, since relays subscribe again whenever owners change, and pins are renewed in every epoch.
+ *
+ * <p>A home must pin the values that its own lead to before it knows whether anybody pins those. So such pins are
+ * <em>indirect</em>, and it withdraws them if the commit lets it forget its own. The other home then forgets what it would have
+ * at the commit, had it known, and so on down a dead chain. That ends with a home's next checkpoint, whose pins take over.
  */
 public final class Subscriptions implements FutureTable.Listener {
     /** How long a relay may take before a pin gets the value directly, which would otherwise be a second copy. */
@@ -42,11 +47,23 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Audience> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
+    /** For each future, the shards that have pinned it indirectly, and the latest epoch in which each did. */
+    private final Map<FutureName, Map<Integer, Integer>> indirectlyPinned = new HashMap<>();
+
+    /** This shard's indirect pins of its latest checkpoint, but for those that it has withdrawn. */
+    private final Set<FutureName> withdrawable = new HashSet<>();
+
     /** For each future whose parcel came too late, those that it mentioned, and the epoch after which they are pinned. */
     private final Map<FutureName, Map<FutureName, Integer>> foreseen = new LinkedHashMap<>();
 
     private List<FutureName> keptAtCheckpoint = List.of();
     private List<FutureName> unknownAtCheckpoint = List.of();
+
+    /** What the commit of the latest checkpoint kept of those. It is empty until then. */
+    private List<FutureName> keptAtCommit = List.of();
+
+    private boolean mayForgetMore;
+    private boolean mayWithdraw;
     private long nowNs;
     private long activity;
     private long keptBytes;
@@ -146,14 +163,45 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     public boolean isPinned(FutureName name, int epoch) {
-        return pinnedIn.getOrDefault(name, 0) >= epoch;
+        return pinnedIn.getOrDefault(name, 0) >= epoch
+                || indirectlyPinned.getOrDefault(name, Map.of()).values().stream()
+                        .anyMatch(pinned -> pinned >= epoch);
+    }
+
+    /** Hears of an indirect pin that this shard has sent for its latest checkpoint. */
+    public void sentIndirect(Pin pin) {
+        withdrawable.addAll(pin.names());
+    }
+
+    /** Forgets what others have withdrawn their pins from, and returns those of this shard's that it no longer needs. */
+    public List<FutureName> withdraw(FutureTable table) {
+        if (mayForgetMore && !keptAtCommit.isEmpty()) {
+            forgetUnpinned(keptAtCommit, table);
+        }
+        if (!mayWithdraw) {
+            return List.of();
+        }
+        mayWithdraw = false;
+        Set<FutureName> needed = table.behind(keptAtCommit);
+        List<FutureName> needless =
+                withdrawable.stream().filter(name -> !needed.contains(name)).toList();
+        needless.forEach(withdrawable::remove);
+        return needless;
     }
 
     /** Takes the pin of a shard on {@code node}, and returns the values that should be sent to that shard directly. */
-    public List<Cell> take(Pin pin, int node, FutureTable table) {
-        pin(pin);
+    public List<Cell> take(Pin pin, int fromShard, int node, FutureTable table) {
+        switch (pin.kind()) {
+            case HELD, LACKING -> pin(pin);
+            case INDIRECT ->
+                pin.names()
+                        .forEach(name -> indirectlyPinned
+                                .computeIfAbsent(name, _ -> new HashMap<>(2))
+                                .merge(fromShard, pin.epoch(), Math::max));
+            case WITHDRAWN -> pin.names().forEach(name -> unpin(name, fromShard, pin.epoch(), table));
+        }
         List<Cell> overdue = new ArrayList<>(0);
-        for (FutureName name : pin.lacking() ? pin.names() : List.<FutureName>of()) {
+        for (FutureName name : pin.kind() == Pin.Kind.LACKING ? pin.names() : List.<FutureName>of()) {
             Cell cell = remind(node, name, table);
             if (cell != null) {
                 overdue.add(cell);
@@ -162,6 +210,16 @@ public final class Subscriptions implements FutureTable.Listener {
             }
         }
         return overdue;
+    }
+
+    /** A link stays pinned. The shard that had its name may yet be sent a copy, and would take it that this one keeps that. */
+    private void unpin(FutureName name, int fromShard, int epoch, FutureTable table) {
+        Cell cell = table.settled(name);
+        Map<Integer, Integer> pins = indirectlyPinned.get(name);
+        if (cell != null && cell.large && pins != null && pins.remove(fromShard, epoch) && pins.isEmpty()) {
+            indirectlyPinned.remove(name);
+            mayForgetMore |= !pinnedIn.containsKey(name);
+        }
     }
 
     /** Takes the news that a shard on {@code node} still lacks a future, and returns it if it should be sent directly. */
@@ -206,6 +264,9 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Notes what the commit of the checkpoint now being taken could make it safe to forget. */
     public void checkpoint(FutureTable table) {
         keptAtCheckpoint = table.keptForOthers();
+        keptAtCommit = List.of();
+        mayWithdraw = false;
+        withdrawable.clear();
         unknownAtCheckpoint =
                 subscribers.keySet().stream().filter(name -> !table.has(name)).toList();
         keptBytesAtCheckpoint = keptBytes;
@@ -214,9 +275,11 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Forgets what nobody pinned. No checkpoint of {@code epoch} lacks these values, so no replay will ask for them. */
     public void commit(int epoch, FutureTable table) {
         pinnedIn.values().removeIf(pinned -> pinned < epoch);
-        table.forget(keptAtCheckpoint, pinnedIn.keySet());
+        indirectlyPinned.values().forEach(pins -> pins.values().removeIf(pinned -> pinned < epoch));
+        indirectlyPinned.values().removeIf(Map::isEmpty);
+        forgetUnpinned(keptAtCheckpoint, table);
         unknownAtCheckpoint.stream()
-                .filter(name -> !pinnedIn.containsKey(name) && !table.has(name))
+                .filter(name -> !isPinned(name, epoch) && !table.has(name))
                 .forEach(subscribers::remove);
         audiences.keySet().removeIf(name -> !table.has(name));
         keptAtCheckpoint = List.of();
@@ -231,6 +294,15 @@ public final class Subscriptions implements FutureTable.Listener {
     /** Estimates the memory that the next commit will free. */
     public long backlogBytes() {
         return keptBytes;
+    }
+
+    private void forgetUnpinned(List<FutureName> names, FutureTable table) {
+        Set<FutureName> pinned = new HashSet<>(pinnedIn.keySet());
+        pinned.addAll(indirectlyPinned.keySet());
+        table.forget(names, pinned);
+        keptAtCommit = names.stream().filter(table::has).toList();
+        mayForgetMore = false;
+        mayWithdraw = !withdrawable.isEmpty();
     }
 
     /** A large value may take longer to come than an epoch lasts, every time. A small one gets through in a batch. */

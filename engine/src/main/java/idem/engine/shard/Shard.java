@@ -432,6 +432,7 @@ public final class Shard {
 
     /** Sends all that there is to send, before the shard gives the thread back. */
     public void leave() {
+        withdrawPins();
         dispatch.flush();
         links.endTurn();
         flushSubscriptions();
@@ -644,6 +645,7 @@ public final class Shard {
         long startNs = world.nanoClock().getAsLong();
         tracer.begin(WaitKind.CHECKPOINT, startNs);
         futures.sightings().checkpoint();
+        withdrawPins();
         dispatch.flush();
         links.flush();
         subscriptions.checkpoint(futures);
@@ -714,16 +716,39 @@ public final class Shard {
         Set<FutureName> names = links.unsettledInFlight(epoch);
         names.removeIf(this::isHomeOf);
         names.addAll(futures.wanted());
-        names.addAll(valuesInUse);
+        valuesInUse.stream().filter(not(futures::isIndirect)).forEach(names::add);
         names.addAll(subscriptions.foreseen(futures));
-        for (Pin pin : Pin.covering(names, epoch, futures::isWanted)) {
-            int home = world.program().shardOf(pin.first().caller());
-            if (home == index) {
+        for (Pin pin : Pin.covering(names, epoch, name -> futures.isWanted(name) ? Pin.Kind.LACKING : Pin.Kind.HELD)) {
+            if (isHomeOf(pin.first())) {
                 subscriptions.pin(pin);
             } else if (world.relay().isFirstWith(pin)) {
-                dispatch.pin(home, pin);
-                links.confirmBeforeSeal(home);
+                sendBeforeSeal(pin);
             }
+        }
+        // No shard can send these for another, since each withdraws its own.
+        List<FutureName> indirect =
+                valuesInUse.stream().filter(not(names::contains)).toList();
+        for (Pin pin : Pin.covering(indirect, epoch, _ -> Pin.Kind.INDIRECT)) {
+            sendBeforeSeal(pin);
+            subscriptions.sentIndirect(pin);
+        }
+    }
+
+    private void sendBeforeSeal(Pin pin) {
+        int home = world.program().shardOf(pin.first().caller());
+        dispatch.pin(home, pin);
+        links.confirmBeforeSeal(home);
+    }
+
+    private void withdrawPins() {
+        List<FutureName> needless = subscriptions.withdraw(futures);
+        if (needless.isEmpty()) {
+            return;
+        }
+        for (Pin pin : Pin.covering(needless, links.checkpointed(), _ -> Pin.Kind.WITHDRAWN)) {
+            int home = world.program().shardOf(pin.first().caller());
+            dispatch.pin(home, pin);
+            dispatch.hurry(home);
         }
     }
 
@@ -731,7 +756,7 @@ public final class Shard {
     private void pinOwnInFlight(int epoch) {
         List<FutureName> own =
                 links.unsettledInFlight(epoch).stream().filter(this::isHomeOf).toList();
-        Pin.covering(own, epoch, _ -> false).forEach(subscriptions::pin);
+        Pin.covering(own, epoch, _ -> Pin.Kind.HELD).forEach(subscriptions::pin);
     }
 
     private void doubt(IntPredicate senders) {

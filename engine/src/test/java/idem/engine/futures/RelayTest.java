@@ -123,9 +123,10 @@ class RelayTest {
     @Test
     void oneShardOfANodeSendsEachPinInEachEpoch() {
         Relay relay = relays.get(7);
-        assertThat(IntStream.of(3, 3, 4, 4).mapToObj(epoch -> relay.isFirstWith(new Pin(NAME, 100, epoch, true))))
+        assertThat(IntStream.of(3, 3, 4, 4)
+                        .mapToObj(epoch -> relay.isFirstWith(new Pin(NAME, 100, epoch, Pin.Kind.LACKING))))
                 .containsExactly(true, false, true, false);
-        assertThat(relay.isFirstWith(new Pin(NAME, 101, 4, true))).isTrue();
+        assertThat(relay.isFirstWith(new Pin(NAME, 101, 4, Pin.Kind.LACKING))).isTrue();
     }
 
     @Test

@@ -9,7 +9,6 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.examples.common.Sizes;
 import java.util.List;
@@ -80,7 +79,6 @@ class FutureChainsTest {
     }
 
     @Test
-    @OpenBug(name = "chain-of-several-homes-is-forgotten-slowly", symptom = "bytes on the fullest node")
     void soAreThoseThatTwoObjectsWroteInTurns() {
         assertThat(peakBytesOfShifts(2)).as("bytes on the fullest node").isLessThan(12 << 20);
     }
