@@ -16,6 +16,7 @@ No checkpoint waits for any of that, and a withdrawal that is late or lost to a 
 **Left.** Because of the last point, a dead chain of large values still waits a commit wherever a small link that was passed by name joins two homes.
 
 **Test.** `FutureChainsTest.soAreThoseThatTwoObjectsWroteInTurns` failed before. `soDoHistoriesAndStreamsOfLargeValues` has four homes extend, drop and reread one history under faults.
+It fails if pins that are still needed are withdrawn, and about 10,000 further schedules of it passed.
 
 **Cost.** More pins where several shards of a node keep values that name the same one, and a note for each withdrawal. A home walks its pinned values again whenever one loses its last pin. Not measured.
 The two new kinds of pin are laid out as the others, and an earlier build takes either for a reminder, so the folder's format stays.
