@@ -90,6 +90,8 @@ class NodeExitTest {
                         "-Xmx256m",
                         "-XX:-OmitStackTraceInFastThrow",
                         "-XX:-UsePerfData",
+                        // With the other compiler, a JVM that lacks the launcher's options must write a file first.
+                        "-XX:TieredStopAtLevel=1",
                         "-cp",
                         System.getProperty("java.class.path"),
                         IdemCommand.class.getName(),

@@ -66,7 +66,8 @@ class OldBugsTest {
                 "beginRepair",
                 new InsnNode(Opcodes.ICONST_0),
                 new VarInsnNode(Opcodes.ISTORE, 1));
-        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded);
+        Patch noHeapNeeded = Patch.number(CLUSTER + "store/DiskService", "fetchInTurn", 16 << 20, 0);
+        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded, noHeapNeeded);
     }
 
     @Test
@@ -98,7 +99,7 @@ class OldBugsTest {
         assertThat(breach).get().asString().contains(symptom);
     }
 
-    private static void assertShown(String schedule, String symptom, Patch bug) throws Exception {
+    private static void assertShown(String schedule, String symptom, Patch... bug) throws Exception {
         assertThat(OldBugs.class.getMethod(schedule).invoke(null)).isEqualTo(Optional.empty());
         Optional<String> breach = PatchedIdem.run(List.of(bug), OldBugs.class, schedule);
         assertThat(breach).get().asString().contains(symptom);

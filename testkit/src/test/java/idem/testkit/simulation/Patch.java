@@ -61,7 +61,8 @@ public record Patch(String owner, String method, Consumer<MethodNode> change) {
                 method,
                 node -> forEach(
                         node,
-                        instruction -> instruction instanceof IntInsnNode push && push.operand == old,
+                        instruction -> (instruction instanceof IntInsnNode push && push.operand == old)
+                                || (instruction instanceof LdcInsnNode load && load.cst.equals(old)),
                         instruction -> node.instructions.set(instruction, new LdcInsnNode(replacement))));
     }
 
