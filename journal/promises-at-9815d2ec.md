@@ -15,7 +15,7 @@ Checked against [the frozen list](../checker/PROMISES.md), by someone who did no
 ## What broke
 | | Bug | Rows |
 | --- | --- | --- |
-| A | New: `old-disk-from-before-an-election-loses-its-lease`. The leader of three is silent, and another voter restarts at once with a disk from before the election. Nothing answers until the silent one is back. `quick_restarts` draws this now and then. | U2, U4, D7 |
+| A | New: `old-disk-loses-its-lease`. The leader of three is silent, and another voter restarts at once with a disk from before the election. Nothing answers until the silent one is back. `quick_restarts` draws this now and then. | U2, U4, D7 |
 | B | New, minor: `recover-leaves-out-the-node-that-halted-the-group`. Unless that running node is named, the recovery succeeds without its run. `status` then warns, and asks for another. | D17 |
 | C | Known: `two-machines-go-back-whole`. `status` lacked a saved run for 30 s, and `results` said that there is no such run. | P2, U2, U3, D1, D11, D18 |
 | D | Known: `old-group-serves-after-a-recovery-elsewhere`. The old group answered without a run that the new one had saved. | P2, U3, D1, D18 |
@@ -27,7 +27,8 @@ Checked against [the frozen list](../checker/PROMISES.md), by someone who did no
 three voters. That is outside the promises ("a node must keep its address"): the message says what to do, and swapping them back mends it. The README's other known issues were not run.
 
 ## Verdicts
-*Held* means for these jobs and faults only. Bugs that were found at this commit by other means are not counted here.
+*Held* means for these jobs and faults only. Bugs that were found at this commit by other means are not counted here. Those broke P1 and D25 ([five faults of the JIT](bug-jit-reads-an-array-after-it-has-changed.md)),
+U1 and D5 ([repair](bug-repair-runs-a-node-out-of-memory.md)), D9 and D20 ([a full disk](bug-full-disk-starves-repair.md)), and D4 (a recovery of a large run).
 
 | Row | Verdict | Evidence |
 | --- | --- | --- |
