@@ -8,6 +8,7 @@
 
 **Fix.** A node's repairs hold at most 16 MiB of blobs between them, from before the fetch until after the write. A larger blob goes alone, as it does when a run saves or fetches it.
 
-**Test.** `RepairerTest.aNodeHasOneLargeRepairInItsHeapAtATime`.
+**Test.** `RepairerTest.aNodeHasOneLargeRepairInItsHeapAtATime`. The new bound hid the bug that `OldBugsTest.repairsThatAllShareANarrowWindow` plants. That test now lifts the bound, and,
+as a second reader asked, also checks that the schedule passes with only the bound lifted.
 
 **Cost.** A node fetches and syncs large copies one after another, so their repair is slower. That was not measured.

@@ -68,6 +68,9 @@ class OldBugsTest {
                 new VarInsnNode(Opcodes.ISTORE, 1));
         Patch noHeapNeeded = Patch.number(CLUSTER + "store/DiskService", "fetchInTurn", 16 << 20, 0);
         assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded, noHeapNeeded);
+        // The bound on the heap hides this bug, so the window must be seen to do without it.
+        assertThat(PatchedIdem.<Optional<String>>run(List.of(noHeapNeeded), OldBugs.class, "repairFromSlowHolders"))
+                .isEmpty();
     }
 
     @Test
