@@ -204,6 +204,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
+- [lone-voter-waits-for-a-removed-partner](bug-lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
 - [long-call-stops-all-saves-after-a-kill](bug-long-call-stops-all-saves-after-a-kill.md): One object in a long call stopped all of a run's saves after any kill.
 - [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
 - [long-delay-outlasts-the-clients-patience](bug-long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.

@@ -30,9 +30,6 @@ A last search had the same faults, and drew its mixes of them anew. **None of it
 | [A founder had missed the first election](bug-founder-that-missed-the-start-counts-as-lost.md). | 9 | 6 |
 | [A link was broken from the start](bug-broken-link-stops-the-founding.md), which has been fixed. | 6 | 0 |
 | `fanout` on one node outlasted the watchdog. That was not replayed with more patience. | 1 | 0 |
-| A lone voter waited for a partner that had been removed. | 0 | 1 |
-
-The last was replayed, as seed 5200002984. The voter had noted its partner, the node was removed before it took the seat, and the voter was killed before it had noted another. It then waits for that address, as [the table](../docs/failures.md#disks) says,
-and an empty disk there will do. The removal could wait until the note has gone. That has not been tried, and the case has no test.
+| [A lone voter waited for a removed partner](bug-lone-voter-waits-for-a-removed-partner.md), which was replayed and has been fixed. | 0 | 1 |
 
 Of 400 fresh seeds of `GroupSchedulesTest`, from 7700000, one did not end: 7700309, in which a founder had missed the first election. It does the same on `9815d2ec`.

@@ -78,6 +78,9 @@ final class NodeDesk {
     }
 
     private boolean votes(NodeRecord node) {
+        if (seats.isPartner(node.address())) {
+            return true;
+        }
         return term.voter()
                 .committedSeating()
                 .map(seating ->

@@ -101,6 +101,12 @@ final class SeatKeeper {
                         && list.stream().anyMatch(seat -> seat.address().equals(node)));
     }
 
+    /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
+    boolean isPartner(Address node) {
+        return term.voter().seating().all().size() == 1
+                && disk.partner().filter(node::equals).isPresent();
+    }
+
     Reply hear(Request.Seated report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());

@@ -49,6 +49,26 @@ class QuorumTest {
     }
 
     @Test
+    void aLoneVoterDoesNotWaitForAPartnerThatWasRemoved() {
+        Scene scene = idle(1);
+        World world = scene.world;
+        Server founder = world.leader();
+        Server partner = world.addServer();
+        world.boot(partner);
+        while (founder.partner == null) {
+            world.timeline.step();
+        }
+        world.kill(partner, false);
+        scene.remove(partner);
+
+        long term = scene.term();
+        world.kill(founder, true);
+        world.boot(founder);
+
+        scene.await("a leader", 30, () -> scene.term() > term);
+    }
+
+    @Test
     void aVoterThatMissedAChangeOfSeatsHelpsAfterAPowerCut() {
         Scene scene = idle(5);
         World world = scene.world;
