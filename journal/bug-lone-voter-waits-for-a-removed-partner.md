@@ -6,7 +6,7 @@
 
 **Cause.** [It had noted that node as its partner](bug-lone-founder-second-history.md), and takes the note back only when the offer has failed. A removal looked only at the seats. The same moment came after each pair had shrunk to one.
 
-**Fix.** A node is not removed while a lone voter's note names it. The note, and the wait that it causes, are unchanged.
+**Fix.** A node is not removed while a lone voter's note names it, or is being written for it. The note, and the wait that it causes, are unchanged.
 
 **Test.** `QuorumTest.aLoneVoterDoesNotWaitForAPartnerThatWasRemoved`.
 

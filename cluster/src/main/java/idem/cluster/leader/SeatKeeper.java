@@ -103,8 +103,10 @@ final class SeatKeeper {
 
     /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
     boolean isPartner(Address node) {
+        // The note of an offer may still be on its way to the disk.
+        boolean beingNoted = offered != null && offered.address().equals(node);
         return term.voter().seating().all().size() == 1
-                && disk.partner().filter(node::equals).isPresent();
+                && (beingNoted || disk.partner().filter(node::equals).isPresent());
     }
 
     Reply hear(Request.Seated report) {
