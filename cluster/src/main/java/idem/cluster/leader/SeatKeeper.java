@@ -101,6 +101,14 @@ final class SeatKeeper {
                         && list.stream().anyMatch(seat -> seat.address().equals(node)));
     }
 
+    /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
+    boolean isPartner(Address node) {
+        // The note of an offer may still be on its way to the disk.
+        boolean beingNoted = offered != null && offered.address().equals(node);
+        return term.voter().seating().all().size() == 1
+                && (beingNoted || disk.partner().filter(node::equals).isPresent());
+    }
+
     Reply hear(Request.Seated report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());
