@@ -12,7 +12,7 @@
 - Counting any node that has a mark as a witness ends the wait, and is unsafe. A disk that has lost its seat and kept its mark looks the same. With two more wiped, the group then forgets a saved entry, where today it waits.
 - Counting it only if it noted the missing seat's name when it joined ends the wait too. That held in 4 million random steps, and it still waits in the case above.
 
-**Why it is left.** The second is safe as far as is known, and was not built. The note is a new file, so every data folder would move to a new format, from which there is no way back.
+**Why it is left.** The second is safe as far as is known, and was not built. It needs one more note on every disk, and changes who may reopen a group, where a mistake loses data.
 That is much for a wait that takes three lost disks of five, and a stop of every voter just between one node's joining and its new seat.
 
 **Test.** `OpenGroupBugsTest.aVoterThatHasJoinedSinceItLostItsSeatIsNoStaleDisk`, which is expected to fail.
