@@ -19,6 +19,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [attack-on-the-check](attack-on-the-check.md): what an independent review got past the check.
 - [enforcing-at-run-time](enforcing-at-run-time.md): hidden waits, foreign references and disguised overflows, and how deep a recursion may go.
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
+- [why-the-optimizing-compiler-stays](why-the-optimizing-compiler-stays.md): what it would cost to do without the compiler that has been wrong.
 
 ## The reference, and verifying a run
 - [reference-threads](reference-threads.md): a thread for each busy object, and how the end is found.
@@ -195,8 +196,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-compresses-the-sign-bit-wrongly](bug-jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-folds-a-range-test-wrongly](bug-jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
 - [jit-joins-the-wrong-strings](bug-jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
+- [jit-loses-a-store-beside-an-allocation](bug-jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.
+- [jit-reads-a-copy-wrongly](bug-jit-reads-a-copy-wrongly.md): A fresh copy of an array showed a later store.
 - [jit-reads-an-array-after-it-has-changed](bug-jit-reads-an-array-after-it-has-changed.md): A hash, a comparison or a copy of an array saw a later store.
+- [jit-restores-a-copy-wrongly](bug-jit-restores-a-copy-wrongly.md): A copy of an array took on a later change of its original.
 - [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
+- [jit-takes-the-wrong-rare-branch](bug-jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
 - [kept-children-go-one-level-a-commit](bug-kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
 - [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.

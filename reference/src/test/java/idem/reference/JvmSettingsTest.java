@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JvmSettingsTest {
     @ParameterizedTest
@@ -50,6 +51,12 @@ class JvmSettingsTest {
                         "with -XX:MaxJavaStackTraceDepth=1024",
                         "without -esa",
                         "with the module jdk.localedata");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-XX:-EliminateAutoBox", "-XX:-EliminateNestedLocks"})
+    void refusesAJvmWhoseCompiledCodeDependsOnEscapeAnalysisStayingOn(String option) throws Exception {
+        assertThat(inAnotherJvm("RenamedLanguages", option).getLast()).endsWith("start it with -XX:-DoEscapeAnalysis");
     }
 
     @Test

@@ -4,16 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.corpus.Scenario;
+import idem.verifier.JvmSettings;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import java.lang.reflect.Array;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Plain Java 25 gets these wrong once they are hot, so each repeats its work until it is. */
 class MiscompiledTest {
+    /** With this property a scenario is not rewritten, like the code of the JDK and of the engine. */
+    private static final String AS_IT_IS = "asItIs";
+
     public static final class Hot extends Scenario {
         @Override
         public Object compute() {
@@ -212,6 +219,265 @@ class MiscompiledTest {
         }
     }
 
+    /** Each turn reads a fresh copy of zeros, and only then writes to it. */
+    public static final class HotCopies extends Scenario {
+        @Override
+        public Object compute() {
+            long[] total = new long[1];
+            for (int i = 0; i < 400_000; i++) {
+                add(total, i, i % 3 == 0);
+            }
+            return total[0];
+        }
+
+        private static void add(long[] total, int index, boolean skip) {
+            int[] zeros = new int[4];
+            int turn = 9;
+            while (--turn > 0) {
+                int[] copy = Arrays.copyOf(zeros, 5);
+                if (skip) {
+                    return;
+                }
+                total[0] += copy[index & 3];
+                copy[1] = turn;
+            }
+        }
+    }
+
+    /** The copies are never made, until the last call takes a branch that was not compiled and needs them after all. */
+    public static final class HotBackups extends Scenario {
+        @Override
+        public Object compute() {
+            int[] rates = new int[12];
+            int[] saved = new int[3];
+            for (int left = 50_000; left >= 0; left--) {
+                Arrays.fill(rates, 1);
+                saved[0] = ofFew(rates, left);
+                saved[1] = ofMany(rates, left);
+                saved[2] = ofClone(rates, left);
+            }
+            return Arrays.toString(saved);
+        }
+
+        private static int ofFew(int[] rates, int left) {
+            int[] backup = new int[4];
+            System.arraycopy(rates, 0, backup, 0, 4);
+            rates[1] = 9;
+            if (left == 0) {
+                backup[0] = 0;
+            }
+            return backup[1];
+        }
+
+        private static int ofMany(int[] rates, int left) {
+            int[] backup = new int[12];
+            System.arraycopy(rates, 0, backup, 0, 12);
+            rates[2] = 9;
+            if (left == 0) {
+                backup[0] = 0;
+            }
+            return backup[2];
+        }
+
+        private static int ofClone(int[] rates, int left) {
+            int[] some = {rates[3], rates[4], rates[5]};
+            int[] backup = some.clone();
+            some[1] = 9;
+            if (left == 0) {
+                backup[0] = 0;
+            }
+            return backup[1];
+        }
+    }
+
+    /** The pairs that the loop chooses between are never used, but the store in front of it is. */
+    public static final class HotMerges extends Scenario {
+        private static final class Pair {
+            int first;
+            int second;
+
+            Pair(int first, int second) {
+                this.first = first;
+                this.second = second;
+            }
+        }
+
+        @Override
+        public Object compute() {
+            var kept = new Pair(4, 5);
+            int wrong = 0;
+            for (int i = 0; i < 400_000; i++) {
+                kept.first = -1;
+                int first = i & 63;
+                int second = i & 7;
+                int result = keep(kept, first, second);
+                wrong += kept.first == first && result == (second == 4 ? first + 4 : first * 31) ? 0 : 1;
+            }
+            return wrong + " wrong";
+        }
+
+        private static int keep(Pair kept, int first, int second) {
+            Integer boxed = first;
+            var pair = new Pair(first, second);
+            kept.first = boxed;
+            for (int turn = 0; turn < 2; turn++) {
+                pair = pair == null ? new Pair(kept.second, 1) : new Pair(2, kept.first);
+                if (second == 4) {
+                    return first + second;
+                }
+            }
+            return first * 31;
+        }
+    }
+
+    /** Neither branch is taken until the last call. The idle loops keep the two tests apart until late. */
+    public static final class HotGrades extends Scenario {
+        @Override
+        public Object compute() {
+            for (int i = 0; i < 50_000; i++) {
+                grade(12);
+                reaches(16, 0);
+            }
+            return grade(0);
+        }
+
+        private static String grade(int mark) {
+            if (reaches(mark, 16)) {
+                return "high " + mark;
+            }
+            if (mark < 8) {
+                return "low " + mark;
+            }
+            for (int row = 0; row < 10; row++) {
+                for (int column = 0; column < 10; column++) {}
+            }
+            return "middling";
+        }
+
+        private static boolean reaches(int mark, int limit) {
+            if (mark >= limit) {
+                for (int turn = 0; turn < 100; turn++) {}
+                return true;
+            }
+            return false;
+        }
+    }
+
+    /** Each round marks the spare array, and then two new ones. */
+    public static final class HotStores extends Scenario {
+        private int mark = 7;
+
+        @Override
+        public Object compute() {
+            int wrong = 0;
+            for (int i = 0; i < 50_000; i++) {
+                int rounds = i & 31;
+                boolean once = i % 7 == 0;
+                char[] first = {0, 1, 0, 0};
+                int expected = rounds < 2 ? 1 : once ? 0 : rounds == 2 ? 1 : mark;
+                wrong += fill(first, rounds, once) == expected && first[1] == (rounds < 2 ? 1 : mark) ? 0 : 1;
+            }
+            return wrong + " wrong";
+        }
+
+        private int fill(char[] cells, int rounds, boolean once) {
+            char[] spare = cells.clone();
+            while (--rounds > 0) {
+                int turn = 0;
+                while (turn++ < 3) {
+                    cells[1] = (char) mark;
+                    cells = new char[4];
+                }
+                if (once) {
+                    break;
+                }
+                cells = spare;
+            }
+            return cells[1];
+        }
+    }
+
+    /** Each loop stores to one object, and makes another of the same type that it never reads. */
+    public static final class HotScratch extends Scenario {
+        private static final class Cell {
+            int value;
+        }
+
+        private static final class Buffer {
+            final int[] slots = new int[400];
+        }
+
+        private final Cell cell = new Cell();
+
+        @Override
+        public Object compute() {
+            int[] wrong = new int[6];
+            for (int i = 0; i < 20_000; i++) {
+                wrong[0] += besideALargeArray(20) == 1 ? 0 : 1;
+                wrong[1] += besideASmallArray(20) == 1 ? 0 : 1;
+                wrong[2] += besideAnInitializedArray(20) == 1 ? 0 : 1;
+                wrong[3] += besideAReflectedArray(20) == 1 ? 0 : 1;
+                wrong[4] += besideABuffer(20) == 1 ? 0 : 1;
+                cell.value = 0;
+                besideACell(cell, 20);
+                wrong[5] += cell.value == 19 ? 0 : 1;
+            }
+            return Arrays.toString(wrong);
+        }
+
+        private static int besideALargeArray(int count) {
+            int[] marks = new int[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                var _ = new int[400];
+            }
+            return marks[0];
+        }
+
+        private static int besideASmallArray(int count) {
+            int[] marks = new int[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                var _ = new int[4];
+            }
+            return marks[0];
+        }
+
+        private static int besideAnInitializedArray(int count) {
+            int[] marks = new int[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                var _ = new int[] {0, 0};
+            }
+            return marks[0];
+        }
+
+        private static int besideAReflectedArray(int count) {
+            int[] marks = new int[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                var _ = Array.newInstance(int.class, 4);
+            }
+            return marks[0];
+        }
+
+        private static int besideABuffer(int count) {
+            int[] marks = new int[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                var _ = new Buffer().slots;
+            }
+            return marks[0];
+        }
+
+        private static void besideACell(Cell kept, int count) {
+            for (int i = 0; i < count; i++) {
+                kept.value = i;
+                var _ = new Cell();
+            }
+        }
+    }
+
     @Test
     void hotCodeGivesWhatColdCodeDoesInAJvmWithTheUsualSettings() throws Exception {
         assertAnswer(Hot.class, "rotated true, shifted true, compressed true");
@@ -237,17 +503,51 @@ class MiscompiledTest {
         assertAnswer(HotReads.class, "[0, 0, 0]");
     }
 
-    private static void assertAnswer(Class<? extends Scenario> program, String answer) throws Exception {
-        Process jvm = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx128m",
-                        "--sun-misc-unsafe-memory-access=allow",
-                        "-XX:CompileCommand=quiet",
-                        "-XX:CompileCommand=BackgroundCompilation,*Hot*::*,false",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        MiscompiledTest.class.getName(),
-                        program.getName())
+    @Test
+    void aReadOfAFreshCopySeesNoLaterStore() throws Exception {
+        assertAnswer(HotCopies.class, "0");
+    }
+
+    @Test
+    void aCopyKeepsItsValuesWhenARareBranchIsTaken() throws Exception {
+        assertAnswer(HotBackups.class, "[1, 1, 1]");
+    }
+
+    @Test
+    void aChoiceBetweenNewObjectsLosesNoStore() throws Exception {
+        assertAnswer(HotMerges.class, "0 wrong", "-D" + AS_IT_IS + "=true");
+    }
+
+    @Test
+    void theSecondOfTwoRareBranchesIsNotTakenForTheFirst() throws Exception {
+        assertAnswer(HotGrades.class, "low 0");
+    }
+
+    @Test
+    void aStoreInFrontOfANewArrayIsNotLost() throws Exception {
+        assertAnswer(HotStores.class, "0 wrong", "-XX:+UseSerialGC");
+    }
+
+    @Test
+    void anUnusedAllocationTakesNoStoreWithIt() throws Exception {
+        assertAnswer(HotScratch.class, "[0, 0, 0, 0, 0, 0]", "-XX:+UseSerialGC");
+    }
+
+    private static void assertAnswer(Class<? extends Scenario> program, String answer, String... options)
+            throws Exception {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(List.of(options));
+        command.addAll(List.of(
+                "-Xmx128m",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:CompileCommand=quiet",
+                "-XX:CompileCommand=BackgroundCompilation,*Hot*::*,false",
+                "-cp",
+                System.getProperty("java.class.path"),
+                MiscompiledTest.class.getName(),
+                program.getName()));
+        Process jvm = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
 
@@ -255,11 +555,15 @@ class MiscompiledTest {
         assertThat(jvm.waitFor()).isZero();
     }
 
-    public static void main(String[] arguments) throws ClassNotFoundException {
+    public static void main(String[] arguments) throws Exception {
+        Class<? extends Scenario> program = Class.forName(arguments[0]).asSubclass(Scenario.class);
+        if (Boolean.getBoolean(AS_IT_IS)) {
+            JvmSettings.require();
+            System.out.print(program.getConstructor().newInstance().compute());
+            return;
+        }
         Reference.run(
-                Verifier.check(
-                        ProgramSource.ofClass(Class.forName(arguments[0]).asSubclass(Scenario.class)),
-                        MemoryInput.EMPTY),
+                Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY),
                 (_, content) -> System.out.print(new String(content, UTF_8)));
     }
 }

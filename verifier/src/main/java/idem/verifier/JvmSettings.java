@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The settings of a JVM that a program could notice through the members that it may use. The JDK reads most of them once,
@@ -24,6 +25,8 @@ public final class JvmSettings {
             "jdk.calendar.japanese.supplemental.era",
             "jdk.charset.GB18030");
 
+    private static final String ESCAPE_ANALYSIS = "DoEscapeAnalysis";
+
     /**
      * The optimizations that are on by default and change results, each with the value that turns it off. Only the compiler
      * reads them, so they are turned off here for whoever starts a JVM in the usual way.
@@ -40,7 +43,16 @@ public final class JvmSettings {
             "false",
             // A small object is cloned field by field, and its fields may be read before they are set.
             "ArrayCopyLoadStoreMaxElem",
-            "0");
+            "0",
+            // An object that stays in its method is never made. Copies then read the wrong values, and stores get lost.
+            ESCAPE_ANALYSIS,
+            "false",
+            // Two branches that have never been taken are folded into one, which then resumes at the first.
+            "SplitIfBlocks",
+            "false",
+            // A new object that is only written to counts as unused. For the harm in that, see NewArrays.
+            "ReduceFieldZeroing",
+            "false");
 
     /** The values that the JVM's flags must have. */
     public static final Map<String, String> FLAGS = withUnsound(Map.of(
@@ -81,7 +93,7 @@ public final class JvmSettings {
         List<String> remedies = new ArrayList<>();
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         UNSOUND.forEach((flag, off) -> {
-            if (!jvm.getVMOption(flag).getValue().equals(off)) {
+            if (!jvm.getVMOption(flag).getValue().equals(off) && mayChange(jvm, flag)) {
                 HotSpotFlags.turnOff(flag);
             }
         });
@@ -109,6 +121,16 @@ public final class JvmSettings {
             }
         }
         return remedies;
+    }
+
+    /**
+     * Code that is already compiled may have left out objects and locks, which the JVM must restore if it discards that code.
+     * Once escape analysis is off, it does so only for the sake of these two flags, which are on by default.
+     */
+    private static boolean mayChange(HotSpotDiagnosticMXBean jvm, String flag) {
+        return !flag.equals(ESCAPE_ANALYSIS)
+                || Stream.of("EliminateAutoBox", "EliminateNestedLocks")
+                        .allMatch(other -> jvm.getVMOption(other).getValue().equals("true"));
     }
 
     private static String option(String flag, String value) {

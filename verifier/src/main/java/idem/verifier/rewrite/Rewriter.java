@@ -96,6 +96,11 @@ public final class Rewriter {
         method.access &= ~Opcodes.ACC_SYNCHRONIZED;
         Calls calls = new Calls(hierarchy, method);
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
+            if (makesBlankArray(instruction)) {
+                method.instructions.insert(
+                        instruction, Substitutes.runtime("NewArrays", "use", "(Ljava/lang/Object;)V"));
+                method.instructions.insert(instruction, new InsnNode(Opcodes.DUP));
+            }
             switch (instruction.getOpcode()) {
                 case Opcodes.MONITORENTER -> testForNull(method, instruction);
                 case Opcodes.MONITOREXIT -> method.instructions.set(instruction, new InsnNode(Opcodes.POP));
@@ -121,6 +126,19 @@ public final class Rewriter {
                 }
             }
         }
+    }
+
+    /** See {@link idem.verifier.runtime.NewArrays}. An array with an initializer is used by that. */
+    private static boolean makesBlankArray(AbstractInsnNode instruction) {
+        return switch (instruction.getOpcode()) {
+            case Opcodes.NEWARRAY, Opcodes.ANEWARRAY, Opcodes.MULTIANEWARRAY ->
+                instruction.getNext().getOpcode() != Opcodes.DUP
+                        || instruction.getNext().getNext().getOpcode() != Opcodes.ICONST_0;
+            default ->
+                instruction instanceof MethodInsnNode call
+                        && call.owner.equals("java/lang/reflect/Array")
+                        && call.name.equals("newInstance");
+        };
     }
 
     /** See {@link idem.verifier.runtime.Products}. */

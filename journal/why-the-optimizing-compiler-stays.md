@@ -1,0 +1,19 @@
+# Why the optimizing compiler stays on
+
+The optimizing compiler of JDK 25.0.3, C2, has given wrong bytes in about a dozen ways, each of which has an entry whose name begins with `bug-jit`. Each is kept out by a flag or a rewrite.
+Most were found in a few hours of looking, so there are probably more. `-XX:TieredStopAtLevel=1` turns C2 off, and none of them showed with it.
+
+These are core-seconds of `bench/run small --set samples=4000 --nodes 1 --heap 2g --cores 1 --seed 1`, from one run each on a busy machine. They include the start of the JVM and the client, which hides some of each difference.
+
+| | plain | `--lanes` |
+| --- | --- | --- |
+| with escape analysis, `SplitIfBlocks` and `ReduceFieldZeroing` | 19.9 | 12.0 |
+| without those three, as now | 24.4 | 14.1 |
+| without C2 | 48.2 | 31.3 |
+
+On `medium`, which is mostly the engine's work, the three flags made no clear difference: 67.3 and 69.3 core-seconds, and 93.1 and 91.2 with `--lanes`.
+
+So C2 stays on, without the optional passes that have been wrong, since the main job would take at least twice as long without it. Whoever prefers the simpler compiler can have it with no other change:
+nodes and `idem verify` take the option from `IDEM_JAVA_OPTS`. A run that used C2 and is verified without it has been computed by both compilers.
+
+Two gaps remain in a JVM that the launcher did not start, such as a test's. Methods of the JDK that were compiled before Idem changed the flags keep their code, and so does the application's own. A program's classes are always loaded later.
