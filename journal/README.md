@@ -145,6 +145,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
+- [cyclic-deep-to-string-fails-the-run](bug-cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
 - [damaged-index-goes-unreported](bug-damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
 - [dashboard-and-client-give-stale-answers](bug-dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
 - [dashboard-calls-unconfirmed-results-saved](bug-dashboard-calls-unconfirmed-results-saved.md): The dashboard listed unconfirmed results with no mark.

@@ -6,6 +6,8 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,13 +61,17 @@ public final class Texts {
 
     /** Replaces {@code Arrays.deepToString}. */
     public static String deep(@Nullable Object @Nullable [] objects) {
-        if (objects == null) {
-            return "null";
+        return objects == null ? "null" : deep(objects, Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+
+    private static String deep(@Nullable Object[] objects, Set<Object> enclosing) {
+        if (!enclosing.add(objects)) {
+            return "[...]";
         }
         StringJoiner text = new StringJoiner(", ", "[", "]");
         for (Object element : objects) {
             if (element instanceof Object[] nested) {
-                text.add(Identities.same(nested, objects) ? "[...]" : deep(nested));
+                text.add(deep(nested, enclosing));
             } else if (element != null && element.getClass().isArray()) {
                 String wrapped = Arrays.deepToString(new Object[] {element});
                 text.add(wrapped.substring(1, wrapped.length() - 1));
@@ -73,6 +79,7 @@ public final class Texts {
                 text.add(of(element));
             }
         }
+        enclosing.remove(objects);
         return text.toString();
     }
 
