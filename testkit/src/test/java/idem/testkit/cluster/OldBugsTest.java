@@ -66,7 +66,11 @@ class OldBugsTest {
                 "beginRepair",
                 new InsnNode(Opcodes.ICONST_0),
                 new VarInsnNode(Opcodes.ISTORE, 1));
-        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded);
+        Patch noHeapNeeded = Patch.number(CLUSTER + "store/DiskService", "fetchInTurn", 16 << 20, 0);
+        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded, noHeapNeeded);
+        // The bound on the heap hides this bug, so the window must be seen to do without it.
+        assertThat(PatchedIdem.<Optional<String>>run(List.of(noHeapNeeded), OldBugs.class, "repairFromSlowHolders"))
+                .isEmpty();
     }
 
     @Test
@@ -98,7 +102,7 @@ class OldBugsTest {
         assertThat(breach).get().asString().contains(symptom);
     }
 
-    private static void assertShown(String schedule, String symptom, Patch bug) throws Exception {
+    private static void assertShown(String schedule, String symptom, Patch... bug) throws Exception {
         assertThat(OldBugs.class.getMethod(schedule).invoke(null)).isEqualTo(Optional.empty());
         Optional<String> breach = PatchedIdem.run(List.of(bug), OldBugs.class, schedule);
         assertThat(breach).get().asString().contains(symptom);
