@@ -239,6 +239,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](bug-new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](bug-new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
+- [new-index-is-taken-for-lost](bug-new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
 - [node-cut-from-its-judges-is-suspected](bug-node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.

@@ -46,6 +46,9 @@ public final class ResultIndex implements ResultNames {
     /** Likewise, for results that are {@linkplain #dispute disputed}. */
     private static final IndexUpdate.Position DISPUTED = new IndexUpdate.Position(-2, 0, false);
 
+    /** A record that is no update, so that an index that was lost does not seem whole once it has grown again. */
+    private static final byte[] GAP = new byte[0];
+
     private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
@@ -144,8 +147,8 @@ public final class ResultIndex implements ResultNames {
         ResultIndex index = new ResultIndex(new RecordFile(path), blobs::mayHave);
         if (index.incomplete) {
             Set<String> found = blobs.hashes();
-            if (!found.isEmpty() && index.isEmpty() && !index.unreadable) {
-                index.markGap();
+            if (index.isEmpty() && !index.unreadable) {
+                index.begin(found.isEmpty() ? UPDATES.encode(aside(numberOnly(RunListing.NO_NUMBER))) : GAP);
             }
             index.hashes.addAll(found);
         }
@@ -237,7 +240,7 @@ public final class ResultIndex implements ResultNames {
     /** Notes such a number durably, unless a higher one is known. */
     public void keepLastRun(long number) throws IOException {
         if (number > lastRun()) {
-            keep(List.of(new RunListing(number, NO_RUN, null, null, List.of(), List.of())));
+            keep(List.of(numberOnly(number)));
         }
     }
 
@@ -314,14 +317,18 @@ public final class ResultIndex implements ResultNames {
         }
     }
 
-    /** Leaves a record that is no update, so that an index that was lost does not seem whole once it has grown again. */
-    private void markGap() {
+    /** Even an index with nothing to list gets a record, so one that has none, beside some blobs, was lost. */
+    private void begin(byte[] record) {
         try {
-            file.append(new byte[0]);
+            file.append(record);
             file.sync();
         } catch (IOException e) {
             ERRORS.report(file + " can't be written: " + e);
         }
+    }
+
+    private static RunListing numberOnly(long number) {
+        return new RunListing(number, NO_RUN, null, null, List.of(), List.of());
     }
 
     private static IndexUpdate aside(RunListing listing) {

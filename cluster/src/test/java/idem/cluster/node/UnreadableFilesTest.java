@@ -13,6 +13,7 @@ import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,22 @@ class UnreadableFilesTest {
                         .as("after another restart")
                         .isTrue();
             }
+        }
+    }
+
+    @Test
+    void anIndexThatHasNothingToListYetIsNotTakenForLost() throws IOException {
+        try (var data = new DataFolder(root, CONFIG)) {
+            data.openIndex();
+            Path copies = Files.createDirectories(data.blobs().resolve("copies"));
+            Files.write(copies.resolve(RESULT.sha256()), new byte[] {4});
+
+            data.openIndex();
+
+            List<String> damaged = new ArrayList<>();
+            assertThat(ResultIndex.read(DataFolder.indexIn(root), damaged::add, _ -> {}))
+                    .isEmpty();
+            assertThat(damaged).isEmpty();
         }
     }
 
