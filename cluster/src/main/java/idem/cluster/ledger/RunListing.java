@@ -115,6 +115,10 @@ public record RunListing(
         return new RunListing(number, identity, origin, stop, nextConfirmed, nextUnconfirmed);
     }
 
+    public RunListing withoutStop() {
+        return new RunListing(number, identity, origin, null, confirmed, unconfirmed);
+    }
+
     /** Returns a part that lists these results, and says nothing of how the run began or ended. */
     public RunListing only(List<SavedResult> sure, List<SavedResult> doubtful) {
         return new RunListing(number, identity, null, null, sure, doubtful);

@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
+import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Optional;
 
@@ -50,12 +51,22 @@ public record ClusterStatus(
 
     /** Says why the cluster may list too few results of a run, or the wrong end, if it may. */
     public Optional<String> doubtAboutResults(RunStatus run) {
-        return behind.contains(run.identity())
-                ? Optional.of("a disk knows more of run " + run.id() + " than this; run `idem cluster recover`")
+        if (behind.contains(run.identity())) {
+            return Optional.of("a disk knows more of run " + run.id() + " than this; run `idem cluster recover`");
+        }
+        return runs.stream().anyMatch(now -> hasGrownSinceItStopped(run, now))
+                ? Optional.of("a recovery has just added to run " + run.id() + "; ask again")
                 : Optional.empty();
     }
 
     public List<NodeRecord> live() {
         return nodes.stream().filter(NodeRecord::isLive).toList();
+    }
+
+    private static boolean hasGrownSinceItStopped(RunStatus seen, RunStatus now) {
+        return now.identity().equals(seen.identity())
+                && seen.phase() != Phase.RUNNING
+                && now.phase() != Phase.RUNNING
+                && (now.results() > seen.results() || (now.results() == seen.results() && now.phase() != seen.phase()));
     }
 }

@@ -246,11 +246,13 @@ public final class Recovery implements AutoCloseable {
         }
     }
 
+    /** A group that was kept serves clients meanwhile, and an end that came before its results would fail the run. */
     private void restore(List<Address> nodes, RunListing run) throws IOException, InterruptedException {
         int results = run.results().size();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
-
-            commit(nodes, new Request.Restore(run.slice(first, IndexUpdate.MOST_RESULTS)));
+            RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
+            boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
+            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice));
         }
     }
 

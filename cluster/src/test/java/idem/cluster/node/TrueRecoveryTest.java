@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
@@ -11,6 +12,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
@@ -19,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +31,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** A recovery restores all that the disks know for certain, loses nothing, and reports no more than there is. */
 @Execution(ExecutionMode.CONCURRENT)
 class TrueRecoveryTest {
+    private static final BlobRef LOST = new BlobRef("a".repeat(64), 1, List.of());
+
     @TempDir
     Path root;
 
@@ -83,6 +89,54 @@ class TrueRecoveryTest {
     }
 
     @Test
+    void aRunThatGetsThousandsOfResultsAndItsEndIsNeverSeenToHaveFailed() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
+            BlobRef kept = cluster.client.results(run).getFirst().blob();
+            startDiskThatKnowsItFinished(cluster, run, 5_000, kept);
+            var end = CompletableFuture.supplyAsync(
+                    () -> cluster.client.await(run, _ -> {}, _ -> {}), Thread.ofVirtual()::start);
+
+            recover(cluster);
+
+            assertThat(end.get())
+                    .extracting(RunStatus::phase, RunStatus::results)
+                    .containsExactly(Phase.FINISHED, 5_003);
+        }
+    }
+
+    @Test
+    void anEndThatARecoveryHasSinceAddedToIsDoubted() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var stop = new RunListing.Stop(Phase.FINISHED, null, "", 2);
+            var whole = new RunListing(7, "forgotten", null, stop, later(2, LOST), List.of());
+            InProcessCluster.await(() -> cluster.ask(new Request.Restore(whole.slice(0, 1))) instanceof Reply.Done);
+            RunStatus between = cluster.client.status().runs().getFirst();
+            InProcessCluster.await(() -> cluster.ask(new Request.Restore(whole.slice(1, 1))) instanceof Reply.Done);
+
+            ClusterStatus after = cluster.client.status();
+
+            assertThat(after.doubtAboutResults(between)).isPresent();
+            assertThat(after.doubtAboutResults(after.runs().getFirst())).isEmpty();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "recovery-ends-a-run-whose-results-are-gone", symptom = "the restored run")
+    void aRunIsLeftToComputeTheResultsOfWhichNoCopyIsLeft() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
+            startDiskThatKnowsItFinished(cluster, run, 1, LOST);
+
+            RunStatus restored = recover(cluster).status().runs().getFirst();
+
+            assertThat(restored.phase()).as("the restored run").isEqualTo(Phase.RUNNING);
+        }
+    }
+
+    @Test
     void aRunThatIsRunningInASoundClusterIsLeftToRun() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
@@ -117,6 +171,26 @@ class TrueRecoveryTest {
                     .extracting(RunListing::number)
                     .containsExactly(7L);
         }
+    }
+
+    private static void startDiskThatKnowsItFinished(InProcessCluster cluster, long run, int more, BlobRef content)
+            throws IOException {
+        String identity = cluster.client.status().runs().getFirst().identity();
+        List<SavedResult> results = new ArrayList<>(cluster.client.results(run));
+        results.addAll(later(more, content));
+        var finished = new RunListing.Stop(Phase.FINISHED, null, "", results.size());
+        Address survivor = cluster.newAddress();
+        Node.format(cluster.config, survivor, cluster.data(survivor));
+        new ResultIndex(DataFolder.indexIn(cluster.data(survivor)))
+                .keep(List.of(new RunListing(run, identity, null, finished, results, List.of())));
+        cluster.start(List.of(survivor));
+        cluster.awaitStatus(status -> status.behind().equals(List.of(identity)));
+    }
+
+    private static List<SavedResult> later(int count, BlobRef content) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> new SavedResult("later" + n, content))
+                .toList();
     }
 
     private static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
