@@ -247,6 +247,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](bug-new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](bug-new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
+- [new-index-is-taken-for-lost](bug-new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
 - [node-cut-from-its-judges-is-suspected](bug-node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
@@ -294,7 +295,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](bug-recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovery-adds-results-to-a-cancelled-run](bug-recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
+- [recovery-ends-a-run-whose-results-are-gone](bug-recovery-ends-a-run-whose-results-are-gone.md): A recovery ends a restored run that would have computed its lost results again.
 - [recovery-forgets-a-damaged-seat](bug-recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
+- [recovery-shows-a-finished-run-as-failed](bug-recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
