@@ -65,6 +65,13 @@ public final class Jams {
         }
     }
 
+    /** Says whether another receiver than the one that holds a sender back may free it, by giving back some of its overdraft. */
+    public boolean mayBeFreedByOthers(long sender) {
+        Overdraft overdraft = post.overdraftOf(sender);
+        Jam jam = bySender.get(sender);
+        return overdraft != null && overdraft.allowedWords() > 0 && (jam == null || jam.overrun.size() > 1);
+    }
+
     public static Obstacle.Credit creditFor(Outbox outbox) {
         return new Obstacle.Credit(outbox.channel.sender(), outbox.channel.receiver(), outbox.credit);
     }

@@ -11,10 +11,6 @@ public record Inquiry(Obstacle.Credit lacked, Obstacle latest, Obstacle earlier,
     }
 
     public Inquiry then(Obstacle next) {
-        return new Inquiry(
-                lacked,
-                next.equals(earlier) ? new Obstacle.Standstill(lacked.sender()) : next,
-                Integer.bitCount(steps + 1) == 1 ? next : earlier,
-                steps + 1);
+        return new Inquiry(lacked, next, Integer.bitCount(steps + 1) == 1 ? next : earlier, steps + 1);
     }
 }

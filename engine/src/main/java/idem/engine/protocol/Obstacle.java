@@ -17,6 +17,6 @@ public sealed interface Obstacle {
     /** An object that replays must get further. */
     record Replay(long object) implements Obstacle {}
 
-    /** Nothing will come. The {@code object} is the one that asked. */
+    /** The waits lead back to the {@code object} that asked. */
     record Standstill(long object) implements Obstacle {}
 }

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the stalls of flow control that only some objects are in, while others keep the run from being quiet.
  *
  * <p>An object that can't move waits for just one other. So an {@link Inquiry} follows those waits from a sender that has long
- * been held back. It is dropped at an object that can move, or that has already sent what is awaited. If it comes to a cycle, or to an
- * object that will never move again, the sender is given more, as it would be once the whole run stood still.
+ * been held back. It is dropped at an object that can move, or that has already sent what is awaited. If it comes back to that
+ * sender, the sender is given more, as it would be once the whole run stood still. One that only waits behind a stall is not, since
+ * nothing that it sent would undo it, and its queue would grow for as long as the stall lasts.
  *
  * <p>An inquiry is in no log, and counts as no activity. One that is lost is made again after the next commit.
  */
@@ -63,7 +64,7 @@ public final class StallFinder {
                 return;
             }
             Obstacle next = behind(inquiry.latest(), inquiry.lacked().sender());
-            if (next == null) {
+            if (next == null || next.equals(inquiry.earlier())) {
                 return;
             }
             inquiry = inquiry.then(next);
@@ -98,14 +99,17 @@ public final class StallFinder {
             return null;
         }
         if (object.heldBy != null) {
-            return Jams.creditFor(object.heldBy);
+            if (object.id == asker) {
+                return new Obstacle.Standstill(asker);
+            }
+            return jams.mayBeFreedByOthers(object.id) ? null : Jams.creditFor(object.heldBy);
         }
         Suspended request = object.suspended;
         if (request != null && request.reason() != Suspended.Reason.SERVE) {
             return object.awaitedFuture == null ? null : valueOf(object.awaitedFuture.awaited());
         }
         long sender = request != null ? request.awaitedSender() : senderAwaitedBy(object);
-        return sender < 0 ? new Obstacle.Standstill(asker) : jams.wordsFor(Channel.requests(sender, object.id));
+        return sender < 0 ? null : jams.wordsFor(Channel.requests(sender, object.id));
     }
 
     private static long senderAwaitedBy(ActiveObject object) {

@@ -39,7 +39,13 @@ public final class Jammed implements Program {
         /** The end of a long task. */
         SLOW_TASK,
         /** One waits for the loader's reply and gets little, and another for the end of a long task. */
-        REPLY_AND_SLOW_TASK
+        REPLY_AND_SLOW_TASK,
+        /** The same, while a second sender floods a third receiver, which also waits for the loader's reply. */
+        BEHIND_THE_LOADER;
+
+        boolean hasASlowSink() {
+            return this == REPLY_AND_SLOW_TASK || this == BEHIND_THE_LOADER;
+        }
     }
 
     public interface Job {
@@ -101,7 +107,7 @@ public final class Jammed implements Program {
                 book = merged;
             }
             default -> {
-                int count = wait == Wait.REPLY_AT_MANY ? 5 : wait == Wait.REPLY_AND_SLOW_TASK ? 2 : 1;
+                int count = wait == Wait.REPLY_AT_MANY ? 5 : wait.hasASlowSink() ? 2 : 1;
                 for (int sink = 0; sink < count; sink++) {
                     sinks.add(wiring.create("sink-" + sink, Sink.class, new Gated(wait == Wait.DEADLOCK)));
                 }
@@ -115,6 +121,23 @@ public final class Jammed implements Program {
         if (!late) {
             ticker.tick(ticks);
         }
+        if (wait == Wait.BEHIND_THE_LOADER) {
+            floodBehind(wiring, loader.reply());
+        }
+    }
+
+    private static void floodBehind(Wiring wiring, Future<Long> gate) {
+        Sink reader = wiring.create("reader", Sink.class, new Gated(false));
+        Publisher results = wiring.publisher("behind");
+        Echo source = wiring.create("source", Echo.class, awaited -> {
+            reader.await(awaited);
+            for (int block = 0; block < BLOCKS; block++) {
+                reader.put(new long[BLOCK_WORDS]);
+            }
+            results.publish("behind", "");
+            return awaited;
+        });
+        var _ = source.echo(gate);
     }
 
     private static Long grind(Integer turns) {
@@ -163,7 +186,7 @@ public final class Jammed implements Program {
         private void load(String result) {
             closeGates();
             for (int block = 0; block < BLOCKS; block++) {
-                if (awaited == Wait.REPLY_AND_SLOW_TASK) {
+                if (awaited.hasASlowSink()) {
                     sinks.getLast().put(new long[2 * BLOCK_WORDS]);
                     sinks.getFirst().put(new long[0]);
                 } else {
@@ -188,7 +211,7 @@ public final class Jammed implements Program {
                     sinks.getFirst().await(child.echo(self.reply()));
                 }
                 case SLOW_TASK -> sinks.getFirst().await(Idem.task(Jammed::grind, 10 * ticks));
-                case REPLY_AND_SLOW_TASK -> {
+                case REPLY_AND_SLOW_TASK, BEHIND_THE_LOADER -> {
                     sinks.getFirst().await(self.reply());
                     sinks.getLast().await(Idem.task(Jammed::grind, 10 * ticks));
                     sinks.getFirst().put(new long[10 * BLOCK_WORDS]);

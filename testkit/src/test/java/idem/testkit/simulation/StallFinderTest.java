@@ -4,6 +4,7 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.SavedResult;
 import idem.engine.shard.Tuning;
@@ -20,7 +21,7 @@ class StallFinderTest {
     private static final int TICKS = 300_000;
 
     @ParameterizedTest
-    @EnumSource(names = {"SIGNAL", "MARK", "FORWARDED_REPLY", "CHILDS_REPLY", "REPLY_AT_MANY", "DEADLOCK"})
+    @EnumSource(names = {"SIGNAL", "MARK", "FORWARDED_REPLY", "CHILDS_REPLY", "REPLY_AT_MANY"})
     void oneWhoseReceiversCannotGoOnDoes(Wait wait) {
         for (int shards : List.of(1, 7)) {
             Script script = script(wait, shards);
@@ -29,6 +30,21 @@ class StallFinderTest {
 
             assertThat(saved(script)).contains("loaded-first");
         }
+    }
+
+    @Test
+    @OpenBug(name = "stall-waits-for-a-quiet-run", symptom = "loaded-first")
+    void soDoesOneWhoseReceiverWillNeverGoOn() {
+        oneWhoseReceiversCannotGoOnDoes(Wait.DEADLOCK);
+    }
+
+    @Test
+    void oneThatWaitsBehindASenderWhichASlowReceiverHoldsBackDoesNot() {
+        Script script = script(Wait.BEHIND_THE_LOADER, 7);
+
+        script.runUntil(() -> script.state().committedEpoch() >= 40);
+
+        assertThat(saved(script)).isNotEmpty().doesNotContain("loaded-first", "behind");
     }
 
     @ParameterizedTest
