@@ -154,7 +154,7 @@ final class VerifyCommand extends Subcommand {
         } catch (RunAbortedException e) {
             // After an error of the machine's, results that match the record confirm it, but others prove nothing.
             if (!enough.equals(e.getCause()) && !published.equals(saved)) {
-                if (!isLast && e.getCause() instanceof OutOfMemoryError && reference.hasAddedThreads()) {
+                if (!isLast && e.getCause() instanceof OutOfMemoryError && reference.hasAddedWork()) {
                     return Optional.empty();
                 }
                 throw e;

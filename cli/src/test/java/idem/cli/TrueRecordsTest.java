@@ -208,6 +208,12 @@ class TrueRecordsTest {
     }
 
     @Test
+    void aQueueIsWidenedThoughTheRunNeverStandsStill() throws Exception {
+        packTheCrowd();
+        assertThat(verifyStopped("flood", "-XX:ActiveProcessorCount=4 -Xmx80m")).contains("the reference confirms");
+    }
+
+    @Test
     void anExampleIsKnownByItsName() throws IOException {
         assertThat(Invocation.of("reference", "hello", "--out", out).exitCode()).isZero();
         editManifest("(?m)^(program .*)hello$", "$1catloss");

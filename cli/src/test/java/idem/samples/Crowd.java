@@ -12,6 +12,10 @@ public final class Crowd implements Program {
         void act();
     }
 
+    public interface Sink {
+        void put(long[] block);
+    }
+
     @Override
     public void wire(Wiring wiring) {
         String name = wiring.input().files().getFirst();
@@ -23,7 +27,16 @@ public final class Crowd implements Program {
         if (name.equals("overflow")) {
             wiring.create("diver", Member.class, () -> descend(1)).act();
         }
+        if (name.equals("flood")) {
+            Sink drain = wiring.create("drain", Sink.class, _ -> tick());
+            wiring.create("flooder", Member.class, () -> flood(drain, Long.MAX_VALUE))
+                    .act();
+        }
+        Sink sink = name.equals("flood") ? wiring.create("sink", Sink.class, _ -> tick()) : null;
         wiring.create("voice", Member.class, () -> {
+                    if (sink != null) {
+                        flood(sink, 20);
+                    }
                     if (name.equals("ponder")) {
                         Future<Long> first = Idem.task(Crowd::ponder, 1L);
                         Future<Long> second = Idem.task(Crowd::toil, 2L);
@@ -33,6 +46,17 @@ public final class Crowd implements Program {
                     results.publish("name.txt", name);
                 })
                 .act();
+    }
+
+    /** An object serves its own requests first, so this one never gets to another's. */
+    private static void tick() {
+        Idem.self(Sink.class).put(new long[0]);
+    }
+
+    private static void flood(Sink sink, long blocks) {
+        for (long block = 0; block < blocks; block++) {
+            sink.put(new long[500]);
+        }
     }
 
     private static void spinOn(long[] table) {

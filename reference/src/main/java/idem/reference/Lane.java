@@ -20,6 +20,7 @@ final class Lane {
     private long queuedWords;
     private long limitWords;
     private long lastKey = Long.MIN_VALUE;
+    private int stalledS;
     private boolean closed;
     private boolean discarding;
     private @Nullable Runnable onNews;
@@ -65,6 +66,7 @@ final class Lane {
             return null;
         }
         queuedWords -= request.weightWords();
+        stalledS = 0;
         if (queuedWords <= limitWords / 2) {
             tellSender();
         }
@@ -91,6 +93,24 @@ final class Lane {
     synchronized void widen() {
         limitWords = 2 * queuedWords;
         tellSender();
+    }
+
+    /** Is called each second, and says for how many the sender has waited while nothing was taken. */
+    synchronized int countStall() {
+        stalledS = onRoom == null ? 0 : stalledS + 1;
+        return stalledS;
+    }
+
+    synchronized long queuedWords() {
+        return queuedWords;
+    }
+
+    /** Widens it unless the receiver has taken something since {@link #countStall}. */
+    synchronized void widenIfStalled() {
+        if (stalledS > 0 && onRoom != null) {
+            stalledS = 0;
+            widen();
+        }
     }
 
     /** Drops all requests from now on, because the receiver has halted. */

@@ -1,5 +1,6 @@
 package idem.reference;
 
+import java.util.Collection;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -81,13 +82,13 @@ final class Motion {
     }
 
     /** Waits, on the thread that set the run up, until nothing else moves or the run is aborted. */
-    void awaitStandstill() {
+    void awaitStandstill(Collection<Lane> fullLanes) {
         pause();
         try {
             if (relief == null) {
                 standstills.acquire();
             } else {
-                awaitWith(relief);
+                awaitWith(relief, fullLanes);
             }
         } catch (InterruptedException e) {
             abort("the calling thread", e);
@@ -96,11 +97,11 @@ final class Motion {
         resume();
     }
 
-    private void awaitWith(Relief relief) throws InterruptedException {
+    private void awaitWith(Relief relief, Collection<Lane> fullLanes) throws InterruptedException {
         while (!standstills.tryAcquire(1, TimeUnit.SECONDS)) {
             Throwable cause = setback;
             if (!(cause instanceof OutOfMemoryError)) {
-                tick(relief, cause);
+                tick(relief, cause, fullLanes);
             } else if (relief.hasWaitedForMemory()) {
                 abort(setbackPlace, cause);
                 relief.awaitIdleThreads();
@@ -108,15 +109,30 @@ final class Motion {
         }
     }
 
-    private void tick(Relief relief, @Nullable Throwable overflow) {
+    private void tick(Relief relief, @Nullable Throwable overflow, Collection<Lane> fullLanes) {
+        if (!resumeUnlessStill()) {
+            return;
+        }
         try {
             if (overflow != null) {
                 relief.tellOfOverflow(setbackPlace, overflow);
             }
-            relief.tick();
+            relief.tick(fullLanes);
         } catch (OutOfMemoryError e) {
             var _ = goesOnDespite("the calling thread", e);
+        } finally {
+            pause();
         }
+    }
+
+    /** Relief may wake an object, which must not happen once a standstill has been announced. */
+    private boolean resumeUnlessStill() {
+        for (long count; (count = moving.get()) > 0; ) {
+            if (moving.compareAndSet(count, count + 1)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A setback comes first, since it may be the reason for whatever followed. */

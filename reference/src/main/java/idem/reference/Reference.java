@@ -61,7 +61,7 @@ public final class Reference {
      * results. That takes more threads than cores. A run that has met such an error still throws it in the end, and what
      * it has published since may be wrong, so it is good only for confirming results that are known.
      *
-     * @param patience how long objects must have had no turn before threads are added for them
+     * @param patience how long objects must have had no turn, or no room in a queue, before they are given more
      * @param onOverflow is told if the run has been going on for a while without an object that ran out of stack
      */
     public Reference despiteOtherObjects(Duration patience, Consumer<RunAbortedException> onOverflow) {
@@ -69,9 +69,9 @@ public final class Reference {
         return this;
     }
 
-    /** Says whether threads were added for {@link #despiteOtherObjects}, without which the run may have needed less memory. */
-    public boolean hasAddedThreads() {
-        return relief != null && relief.hasAddedCarriers();
+    /** Says whether {@link #despiteOtherObjects} added threads or queue room, without which the run may have needed less memory. */
+    public boolean hasAddedWork() {
+        return relief != null && relief.hasAddedWork();
     }
 
     /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */

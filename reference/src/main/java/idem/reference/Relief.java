@@ -1,11 +1,16 @@
 package idem.reference;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Adds carriers for the objects of a run that get no turn, since others only compute. Work that is slow looks the same as
- * work that never ends, so it adds no more than the heap seems to have room for.
+ * Helps the objects of a run that may never come to a standstill. It adds carriers for those that get no turn, since others
+ * only compute, and widens the lanes from which nothing is taken. Work that is slow looks the same as work that never ends,
+ * so it adds no more of either than the heap seems to have room for.
  */
 final class Relief {
     /** Endless objects would never make room, so after this long one carrier is added whatever the heap holds. */
@@ -17,6 +22,17 @@ final class Relief {
     /** What share of the heap the work that is under way may be expected to take. */
     private static final double MOST_OF_THE_HEAP = 0.75;
 
+    /** Their senders may be endless, so stalled lanes are doubled readily only while they take this share of the heap. */
+    private static final double SMALL_LANES_SHARE = 1.0 / 64;
+
+    /** Larger ones are doubled once a minute, if that leaves no more than this share in use. */
+    private static final double LARGE_LANES_SHARE = 0.5;
+
+    /** For the queue of small requests, which take the most for their weight. */
+    private static final int BYTES_PER_QUEUED_WORD = 16;
+
+    private record Stall(Lane lane, int lengthS, double shareOfHeap) {}
+
     final VirtualThreads threads = new VirtualThreads();
 
     private final long patienceS;
@@ -26,20 +42,25 @@ final class Relief {
     private long shortOfMemoryS;
     private long elapsedS;
     private boolean hasToldOfOverflow;
-    private boolean hasAddedCarriers;
+    private boolean hasAdded;
 
     Relief(Duration patience, Consumer<RunAbortedException> onOverflow) {
         this.patienceS = Math.max(1, patience.toSeconds());
         this.onOverflow = onOverflow;
     }
 
-    boolean hasAddedCarriers() {
-        return hasAddedCarriers;
+    boolean hasAddedWork() {
+        return hasAdded;
     }
 
     /** Is called after each second in which the run went on. */
-    void tick() {
+    void tick(Collection<Lane> fullLanes) {
         elapsedS++;
+        addCarriers();
+        widen(stallsAmong(fullLanes));
+    }
+
+    private void addCarriers() {
         long queue = threads.queueState();
         starvedS = queue != 0 && queue == queueBefore ? starvedS + 1 : 0;
         queueBefore = queue;
@@ -47,9 +68,39 @@ final class Relief {
         if (starvedS == patienceS || overdue) {
             int more = Math.max(roomForCarriers(), overdue ? 1 : 0);
             if (more > 0) {
-                hasAddedCarriers = true;
+                hasAdded = true;
                 starvedS = 0;
                 threads.grow(more);
+            }
+        }
+    }
+
+    private static List<Stall> stallsAmong(Collection<Lane> fullLanes) {
+        double heapWords = (double) Runtime.getRuntime().maxMemory() / BYTES_PER_QUEUED_WORD;
+        List<Stall> stalls = new ArrayList<>();
+        for (Lane lane : fullLanes) {
+            int lengthS = lane.countStall();
+            if (lengthS > 0) {
+                stalls.add(new Stall(lane, lengthS, lane.queuedWords() / heapWords));
+            }
+        }
+        stalls.sort(Comparator.comparingDouble(Stall::shareOfHeap));
+        return stalls;
+    }
+
+    /** Doubles lanes, the smallest first, so that an endless sender can't use up the room that another needs. */
+    private void widen(List<Stall> stalls) {
+        boolean overdue = elapsedS % Math.max(patienceS, PATIENCE_WITHOUT_ROOM_S) == 0;
+        double room = SMALL_LANES_SHARE;
+        if (overdue && !stalls.isEmpty()) {
+            System.gc();
+            room = Math.max(room, LARGE_LANES_SHARE - shareInUse());
+        }
+        for (Stall stall : stalls) {
+            room -= stall.shareOfHeap();
+            if (room >= 0 && stall.lengthS() >= patienceS) {
+                hasAdded = true;
+                stall.lane().widenIfStalled();
             }
         }
     }
@@ -68,7 +119,7 @@ final class Relief {
 
     /** No thread can be stopped while it computes. Those of an abandoned run get as long again to let go of their memory. */
     void awaitIdleThreads() throws InterruptedException {
-        for (long s = 0; hasAddedCarriers && s < elapsedS && threads.isAnyRunning(); s++) {
+        for (long s = 0; hasAdded && s < elapsedS && threads.isAnyRunning(); s++) {
             Thread.sleep(1_000);
         }
     }

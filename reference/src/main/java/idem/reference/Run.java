@@ -69,7 +69,7 @@ final class Run {
         program.requests().forEach(this::deliver);
         wired.forEach(ActiveObject::start);
         do {
-            motion.awaitStandstill();
+            motion.awaitStandstill(fullLanes);
         } while (!motion.isAborted() && widenSmallestFullLanes());
         callableChildren.clear();
         synchronized (published) { // A result that was on its way to the sink at an abort has now arrived.
