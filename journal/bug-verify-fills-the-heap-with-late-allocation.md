@@ -8,7 +8,7 @@ An endless object that held over a quarter of the heap kept it waiting for ever 
 **Cause.** The reference can't take a carrier from a thread that computes, so it adds carriers, and judged the room for that by the heap as it was. And any error of the machine's ended the whole check.
 
 **Fix.**
-- An object or task that runs out of stack or heap now stops alone, when a stopped run is checked. The others go on: after an overflow for as long as they can move, and after a lack of memory for ten seconds.
+- An object or task that runs out of stack or heap now stops alone, when a stopped run is checked. The others go on: after an overflow for as long as they can move, and [now also](bug-verify-gives-up-10-s-after-a-hog.md) after a lack of memory, unless the check is to be repeated.
   Such an error may strike inside a queue, so what is published after it can only confirm the record. If it differs or is missing, `verify` reports the error, and not a difference.
 - If memory ran out after carriers were added, `verify` wires the program again and repeats the check, twice at most. It then waits far longer before it takes work for endless: eight times as long, plus all the time that the last attempt took.
 - `Relief` adds as many carriers as would fill three quarters of the heap, if each took as much as the present ones. If that is none, it adds one after a minute all the same, so the check ends or runs out of memory.

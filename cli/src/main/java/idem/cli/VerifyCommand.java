@@ -140,8 +140,9 @@ final class VerifyCommand extends Subcommand {
         Reference reference = new Reference(checked)
                 .despiteOtherObjects(
                         patience,
-                        overflow -> Errors.warn(
-                                stderr(), "going on with the other objects, though " + overflow.getMessage()));
+                        !isLast,
+                        setback -> Errors.warn(
+                                stderr(), "going on with the other objects, though " + setback.getMessage()));
         try {
             var _ = reference.run((name, content) -> {
                 if (saved.containsKey(name)) {
@@ -154,7 +155,7 @@ final class VerifyCommand extends Subcommand {
         } catch (RunAbortedException e) {
             // After an error of the machine's, results that match the record confirm it, but others prove nothing.
             if (!enough.equals(e.getCause()) && !published.equals(saved)) {
-                if (!isLast && e.getCause() instanceof OutOfMemoryError && reference.hasAddedWork()) {
+                if (reference.isBetterRepeated()) {
                     return Optional.empty();
                 }
                 throw e;

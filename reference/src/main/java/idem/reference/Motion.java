@@ -1,6 +1,7 @@
 package idem.reference;
 
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -74,6 +75,9 @@ final class Motion {
             setbackPlace = place;
             setback = cause;
         }
+        if (lacksMemory) {
+            relief.hearOfLackOfMemory();
+        }
         return true;
     }
 
@@ -98,28 +102,30 @@ final class Motion {
     }
 
     private void awaitWith(Relief relief, Collection<Lane> fullLanes) throws InterruptedException {
-        while (!standstills.tryAcquire(1, TimeUnit.SECONDS)) {
-            Throwable cause = setback;
-            if (!(cause instanceof OutOfMemoryError)) {
-                tick(relief, cause, fullLanes);
-            } else if (relief.hasWaitedForMemory()) {
-                abort(setbackPlace, cause);
+        while (!standstills.tryAcquire(relief.tickMs, TimeUnit.MILLISECONDS)) {
+            boolean goesOn = !relief.isBetterRepeated() && tick(relief, fullLanes);
+            if (relief.hasRunOutOfGrace(goesOn)) {
+                abort(setbackPlace, Objects.requireNonNull(setback));
                 relief.awaitIdleThreads();
             }
         }
     }
 
-    private void tick(Relief relief, @Nullable Throwable overflow, Collection<Lane> fullLanes) {
+    /** Returns false if there is no memory even for this. */
+    private boolean tick(Relief relief, Collection<Lane> fullLanes) {
         if (!resumeUnlessStill()) {
-            return;
+            return true;
         }
         try {
-            if (overflow != null) {
-                relief.tellOfOverflow(setbackPlace, overflow);
+            Throwable cause = setback;
+            if (cause != null) {
+                relief.tellOfSetback(setbackPlace, cause);
             }
             relief.tick(fullLanes);
+            return true;
         } catch (OutOfMemoryError e) {
             var _ = goesOnDespite("the calling thread", e);
+            return false;
         } finally {
             pause();
         }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,16 +63,18 @@ public final class Reference {
      * it has published since may be wrong, so it is good only for confirming results that are known.
      *
      * @param patience how long objects must have had no turn, or no room in a queue, before they are given more
-     * @param onOverflow is told if the run has been going on for a while without an object that ran out of stack
+     * @param canBeRepeated whether to give up soon once the run {@link #isBetterRepeated}
+     * @param onSetback is told if the run has been going on for a while without an object that ran out of stack or heap
      */
-    public Reference despiteOtherObjects(Duration patience, Consumer<RunAbortedException> onOverflow) {
-        relief = new Relief(patience, onOverflow);
+    public Reference despiteOtherObjects(
+            Duration patience, boolean canBeRepeated, Consumer<RunAbortedException> onSetback) {
+        relief = new Relief(TimeUnit.SECONDS.toMillis(1), patience, canBeRepeated, onSetback);
         return this;
     }
 
-    /** Says whether {@link #despiteOtherObjects} added threads or queue room, without which the run may have needed less memory. */
-    public boolean hasAddedWork() {
-        return relief != null && relief.hasAddedWork();
+    /** Says whether a run that can be repeated ran out of memory after {@link #despiteOtherObjects} had added threads or queue room. */
+    public boolean isBetterRepeated() {
+        return relief != null && relief.isBetterRepeated();
     }
 
     /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */

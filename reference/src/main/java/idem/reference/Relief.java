@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Helps the objects of a run that may never come to a standstill. It adds carriers for those that get no turn, since others
@@ -16,7 +17,7 @@ final class Relief {
     /** Endless objects would never make room, so after this long one carrier is added whatever the heap holds. */
     private static final long PATIENCE_WITHOUT_ROOM_S = 60;
 
-    /** How long a run goes on after it has run out of memory, in case what failed was not needed. */
+    /** How long a run goes on that is better repeated, or whose heap stays full, in case its results are about to come. */
     private static final long GRACE_S = 10;
 
     /** What share of the heap the work that is under way may be expected to take. */
@@ -35,22 +36,30 @@ final class Relief {
 
     final VirtualThreads threads = new VirtualThreads();
 
+    /** The length of what counts as a second. */
+    final long tickMs;
+
     private final long patienceS;
-    private final Consumer<RunAbortedException> onOverflow;
+    private final boolean canBeRepeated;
+    private final Consumer<RunAbortedException> onSetback;
     private long queueBefore;
     private long starvedS;
     private long shortOfMemoryS;
     private long elapsedS;
-    private boolean hasToldOfOverflow;
-    private boolean hasAdded;
+    private @Nullable Throwable told;
+    private volatile boolean hasAdded;
+    private volatile boolean isBetterRepeated;
 
-    Relief(Duration patience, Consumer<RunAbortedException> onOverflow) {
+    Relief(long tickMs, Duration patience, boolean canBeRepeated, Consumer<RunAbortedException> onSetback) {
+        this.tickMs = tickMs;
         this.patienceS = Math.max(1, patience.toSeconds());
-        this.onOverflow = onOverflow;
+        this.canBeRepeated = canBeRepeated;
+        this.onSetback = onSetback;
     }
 
-    boolean hasAddedWork() {
-        return hasAdded;
+    /** Says whether memory ran out after this had added work, so that a run with more patience may do better. */
+    boolean isBetterRepeated() {
+        return isBetterRepeated;
     }
 
     /** Is called after each second in which the run went on. */
@@ -105,22 +114,31 @@ final class Relief {
         }
     }
 
-    /** Takes the place of {@link #tick} once memory has run out, and says whether to give up. It allocates nothing. */
-    boolean hasWaitedForMemory() {
-        return ++shortOfMemoryS >= GRACE_S;
+    /** Allocates nothing, like the next. */
+    void hearOfLackOfMemory() {
+        if (canBeRepeated && hasAdded) {
+            isBetterRepeated = true;
+        }
     }
 
-    void tellOfOverflow(String place, Throwable cause) {
-        if (!hasToldOfOverflow) {
-            hasToldOfOverflow = true;
-            onOverflow.accept(new RunAbortedException(place, cause));
+    /** Is called after each second, and says whether to give up. */
+    boolean hasRunOutOfGrace(boolean goesOn) {
+        shortOfMemoryS = goesOn ? 0 : shortOfMemoryS + 1;
+        return shortOfMemoryS >= GRACE_S;
+    }
+
+    /** If telling fails for lack of memory, the next call tries again. */
+    void tellOfSetback(String place, Throwable cause) {
+        if (!cause.equals(told)) {
+            onSetback.accept(new RunAbortedException(place, cause));
+            told = cause;
         }
     }
 
     /** No thread can be stopped while it computes. Those of an abandoned run get as long again to let go of their memory. */
     void awaitIdleThreads() throws InterruptedException {
         for (long s = 0; hasAdded && s < elapsedS && threads.isAnyRunning(); s++) {
-            Thread.sleep(1_000);
+            Thread.sleep(tickMs);
         }
     }
 
