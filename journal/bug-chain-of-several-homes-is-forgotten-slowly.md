@@ -14,6 +14,7 @@ No checkpoint waits for any of that, and a withdrawal that is late or lost to a 
 - Only a large value is unpinned. A shard that has a small link by name may later be sent a copy, and then names it to others, in the belief that its own pins have kept it.
 
 **Left.** Because of the last point, a dead chain of large values still waits a commit wherever a small link that was passed by name joins two homes.
+The bug stays open for that. In `DeadValuesTest.soIsOneWhoseSmallLinksJoinTwoHomes` the node keeps 16 MiB of 32, and under 5 if the same chain has one home.
 
 **Test.** `FutureChainsTest.soAreThoseThatTwoObjectsWroteInTurns` failed before. `soDoHistoriesAndStreamsOfLargeValues` has four homes extend, drop and reread one history under faults.
 It fails if pins that are still needed are withdrawn, and about 10,000 further schedules of it passed.

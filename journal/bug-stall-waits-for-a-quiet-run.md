@@ -18,8 +18,8 @@ stall of the whole run would widen it. So the queue of a receiver that is only s
 Inquiries go from host to host, outside the links. They are in no log and no census, so they can't keep a run from seeming quiet, and the older way still undoes whatever they miss. An inquiry can only give credit, which changes no history.
 Reports of every wait to the coordinator were not built, since they would grow with the objects.
 
-What is left is time, until the run is quiet, and by reasoning only. An inquiry is given up after 4,096 steps, at the future of a call that was made to an object known to have halted, and at a name
-that both a wired object and the caller's child have. It follows a held sender only to the channel that stopped it, so one that passes a second sender with an overdraft may find a cycle which that sender's other receivers would have undone in time.
+What is left is time, until the run is quiet. An inquiry is given up after 4,096 steps, at the future of a call that was made to an object known to have halted, and at a name
+that both a wired object and the caller's child have. `UnfollowedWaitsTest` shows all three, and the bug stays open for them. By reasoning only: an inquiry follows a held sender only to the channel that stopped it, so one that passes a second sender with an overdraft may find a cycle which that sender's other receivers would have undone in time.
 
 **Test.** `StallBesideWorkTest` and `StallFinderTest`: six kinds of wait, three slow receivers whose senders get no more, and the replay. Without the fix, all fail that expect more credit.
 Once, the schedules of three other tests were run with inquiries after every commit, whose verdicts were only noted. Of 1,238 senders that were found held by a stuck channel, all but six stayed so until a stall of the whole run was undone. Those six had overdrafts, which their other channels can give back, and which that trial did not weigh as the fix does.

@@ -17,4 +17,6 @@ An endless object that held over a quarter of the heap kept it waiting for ever 
 and `norDoesAnotherObjectsOverflowEndTheCheck`. Each fails without the fix. The carrier that comes after a minute was tried by hand.
 
 **Cost.** A check that is repeated takes longer, and an abandoned attempt's endless objects keep their threads and memory, so it may need a larger heap than the run did.
-If a saved result needs the very object that overflows, and another never ends, `verify` now warns and waits where it used to fail.
+
+**Left,** as the open bug `verify-waits-for-a-failed-object`. If a saved result needs the very object that overflows, or that runs out of memory, and another never ends, `verify` now warns and waits where it used to fail.
+It doesn't know what a result needs, and a time limit would refuse true records of slow work. `TrueRecordsTest.theCheckEndsIfTheResultsNeedTheObjectThatOverflowed` shows it.

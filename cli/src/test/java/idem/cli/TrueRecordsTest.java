@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -211,6 +212,16 @@ class TrueRecordsTest {
     void aQueueIsWidenedThoughTheRunNeverStandsStill() throws Exception {
         packTheCrowd();
         assertThat(verifyStopped("flood", "-XX:ActiveProcessorCount=4 -Xmx80m")).contains("the reference confirms");
+    }
+
+    @Test
+    @OpenBug(name = "verify-waits-for-a-failed-object", symptom = "the verdict")
+    void theCheckEndsIfTheResultsNeedTheObjectThatOverflowed() throws Exception {
+        packTheCrowd();
+        limitS = 8;
+        assertThat(verifyStopped("needed", "-XX:ActiveProcessorCount=2"))
+                .as("the verdict")
+                .containsPattern("(?m)^idem: the run was abandoned");
     }
 
     @Test

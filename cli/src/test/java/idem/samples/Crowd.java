@@ -20,7 +20,7 @@ public final class Crowd implements Program {
     public void wire(Wiring wiring) {
         String name = wiring.input().files().getFirst();
         Publisher results = wiring.publisher("*.txt");
-        if (name.equals("hoard")) {
+        if (name.equals("hoard") || name.equals("needed")) {
             wiring.create("hoarder", Member.class, () -> spinOn(new long[5 << 20]))
                     .act();
         }
@@ -34,6 +34,9 @@ public final class Crowd implements Program {
         }
         Sink sink = name.equals("flood") ? wiring.create("sink", Sink.class, _ -> tick()) : null;
         wiring.create("voice", Member.class, () -> {
+                    if (name.equals("needed")) {
+                        var _ = descend(1);
+                    }
                     if (sink != null) {
                         flood(sink, 20);
                     }
