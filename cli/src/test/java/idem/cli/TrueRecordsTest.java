@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -205,6 +206,22 @@ class TrueRecordsTest {
     void norDoesAnotherObjectsOverflowEndTheCheck() throws Exception {
         packTheCrowd();
         assertThat(verifyStopped("overflow", "-XX:ActiveProcessorCount=1")).contains("the reference confirms");
+    }
+
+    @Test
+    void aQueueIsWidenedThoughTheRunNeverStandsStill() throws Exception {
+        packTheCrowd();
+        assertThat(verifyStopped("flood", "-XX:ActiveProcessorCount=4 -Xmx80m")).contains("the reference confirms");
+    }
+
+    @Test
+    @OpenBug(name = "verify-waits-for-a-failed-object", symptom = "the verdict")
+    void theCheckEndsIfTheResultsNeedTheObjectThatOverflowed() throws Exception {
+        packTheCrowd();
+        limitS = 8;
+        assertThat(verifyStopped("needed", "-XX:ActiveProcessorCount=2"))
+                .as("the verdict")
+                .containsPattern("(?m)^idem: the run was abandoned");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package idem.reference;
 
+import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -73,6 +75,9 @@ final class Motion {
             setbackPlace = place;
             setback = cause;
         }
+        if (lacksMemory) {
+            relief.hearOfLackOfMemory();
+        }
         return true;
     }
 
@@ -81,13 +86,13 @@ final class Motion {
     }
 
     /** Waits, on the thread that set the run up, until nothing else moves or the run is aborted. */
-    void awaitStandstill() {
+    void awaitStandstill(Collection<Lane> fullLanes) {
         pause();
         try {
             if (relief == null) {
                 standstills.acquire();
             } else {
-                awaitWith(relief);
+                awaitWith(relief, fullLanes);
             }
         } catch (InterruptedException e) {
             abort("the calling thread", e);
@@ -96,27 +101,44 @@ final class Motion {
         resume();
     }
 
-    private void awaitWith(Relief relief) throws InterruptedException {
-        while (!standstills.tryAcquire(1, TimeUnit.SECONDS)) {
-            Throwable cause = setback;
-            if (!(cause instanceof OutOfMemoryError)) {
-                tick(relief, cause);
-            } else if (relief.hasWaitedForMemory()) {
-                abort(setbackPlace, cause);
+    private void awaitWith(Relief relief, Collection<Lane> fullLanes) throws InterruptedException {
+        while (!standstills.tryAcquire(relief.tickMs, TimeUnit.MILLISECONDS)) {
+            boolean goesOn = !relief.isBetterRepeated() && tick(relief, fullLanes);
+            if (relief.hasRunOutOfGrace(goesOn)) {
+                abort(setbackPlace, Objects.requireNonNull(setback));
                 relief.awaitIdleThreads();
             }
         }
     }
 
-    private void tick(Relief relief, @Nullable Throwable overflow) {
+    /** Returns false if there is no memory even for this. */
+    private boolean tick(Relief relief, Collection<Lane> fullLanes) {
+        if (!resumeUnlessStill()) {
+            return true;
+        }
         try {
-            if (overflow != null) {
-                relief.tellOfOverflow(setbackPlace, overflow);
+            Throwable cause = setback;
+            if (cause != null) {
+                relief.tellOfSetback(setbackPlace, cause);
             }
-            relief.tick();
+            relief.tick(fullLanes);
+            return true;
         } catch (OutOfMemoryError e) {
             var _ = goesOnDespite("the calling thread", e);
+            return false;
+        } finally {
+            pause();
         }
+    }
+
+    /** Relief may wake an object, which must not happen once a standstill has been announced. */
+    private boolean resumeUnlessStill() {
+        for (long count; (count = moving.get()) > 0; ) {
+            if (moving.compareAndSet(count, count + 1)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A setback comes first, since it may be the reason for whatever followed. */

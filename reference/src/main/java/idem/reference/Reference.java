@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,17 +62,19 @@ public final class Reference {
      * results. That takes more threads than cores. A run that has met such an error still throws it in the end, and what
      * it has published since may be wrong, so it is good only for confirming results that are known.
      *
-     * @param patience how long objects must have had no turn before threads are added for them
-     * @param onOverflow is told if the run has been going on for a while without an object that ran out of stack
+     * @param patience how long objects must have had no turn, or no room in a queue, before they are given more
+     * @param canBeRepeated whether to give up soon once the run {@link #isBetterRepeated}
+     * @param onSetback is told if the run has been going on for a while without an object that ran out of stack or heap
      */
-    public Reference despiteOtherObjects(Duration patience, Consumer<RunAbortedException> onOverflow) {
-        relief = new Relief(patience, onOverflow);
+    public Reference despiteOtherObjects(
+            Duration patience, boolean canBeRepeated, Consumer<RunAbortedException> onSetback) {
+        relief = new Relief(TimeUnit.SECONDS.toMillis(1), patience, canBeRepeated, onSetback);
         return this;
     }
 
-    /** Says whether threads were added for {@link #despiteOtherObjects}, without which the run may have needed less memory. */
-    public boolean hasAddedThreads() {
-        return relief != null && relief.hasAddedCarriers();
+    /** Says whether a run that can be repeated ran out of memory after {@link #despiteOtherObjects} had added threads or queue room. */
+    public boolean isBetterRepeated() {
+        return relief != null && relief.isBetterRepeated();
     }
 
     /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */
