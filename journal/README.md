@@ -173,6 +173,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-run-leaves-frames-on-the-worker](bug-failed-run-leaves-frames-on-the-worker.md): A run that failed while it was being suspended left its frames on the worker.
 - [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
 - [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
+- [false-stall-runs-a-sound-run-out-of-memory](bug-false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
 - [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
@@ -337,6 +338,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-break-generic-signatures](bug-rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [run-keep-reuses-a-forgotten-number](bug-run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
+- [run-keep-then-recover-in-a-copy-founds-again](bug-run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
@@ -403,3 +405,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-starves-behind-endless-objects](bug-verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [waiting-client-skips-results-after-a-restore](bug-waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](bug-warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [withdrawn-pins-stall-a-run](bug-withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.

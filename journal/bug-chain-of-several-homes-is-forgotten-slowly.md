@@ -19,5 +19,5 @@ The bug stays open for that. In `DeadValuesTest.soIsOneWhoseSmallLinksJoinTwoHom
 **Test.** `FutureChainsTest.soAreThoseThatTwoObjectsWroteInTurns` failed before. `soDoHistoriesAndStreamsOfLargeValues` has four homes extend, drop and reread one history under faults.
 It fails if pins that are still needed are withdrawn, and about 10,000 further schedules of it passed.
 
-**Cost.** More pins where several shards of a node keep values that name the same one, and a note for each withdrawal. A home walks its pinned values again whenever one loses its last pin. Not measured.
+**Cost.** More pins where several shards of a node keep values that name the same one, and a note for each withdrawal. A home walks its pinned values again whenever one loses its last pin, [up to a limit for each commit](bug-withdrawn-pins-stall-a-run.md), so a chain of thousands still takes many commits.
 The two new kinds of pin are laid out as the others, and an earlier build takes either for a reminder, so the folder's format stays.

@@ -103,6 +103,19 @@ class LocalFolderTest {
     }
 
     @Test
+    void norDoesARunThatIsToBeKeptInOne() throws IOException {
+        up(1);
+        succeed(cluster, "cluster", "down");
+        Folders.copy(cluster, copy);
+        Folders.delete(copy.resolve("node-0/data"));
+
+        Invocation run = Invocation.of("run", "hello", "--keep", copy, "--out", root.resolve("out"));
+
+        assertThat(run.err()).contains("has none of its nodes' data");
+        assertThat(copy.resolve("node-0/data")).doesNotExist();
+    }
+
+    @Test
     void aCopyStartsOnlyTheNodesWhoseDataItHas() throws IOException {
         up(1);
         Files.createDirectories(copy.resolve("node-0"));

@@ -107,7 +107,11 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
-            return new LocalCluster(folder, false, options, lifetime).startAll();
+            var cluster = new LocalCluster(folder, false, options, lifetime);
+            if (cluster.isOnlyACopy()) {
+                throw new IOException(cluster.withoutData());
+            }
+            return cluster.startAll();
         }
     }
 

@@ -29,6 +29,9 @@ public final class Subscriptions implements FutureTable.Listener {
     /** How long a relay may take before a pin gets the value directly, which would otherwise be a second copy. */
     private static final long OVERDUE_NS = 500_000_000;
 
+    /** Each withdrawal has a home look at all that it keeps, so a long chain must not go all at once. */
+    private static final long VISITS_PER_COMMIT = 1 << 17;
+
     private static final long OVERDUE_NS_PER_WORD = 400;
     private static final int KEPT_CELL_BYTES = 200;
 
@@ -62,6 +65,7 @@ public final class Subscriptions implements FutureTable.Listener {
     /** What the commit of the latest checkpoint kept of those. It is empty until then. */
     private List<FutureName> keptAtCommit = List.of();
 
+    private long visitsLeft;
     private boolean mayForgetMore;
     private boolean mayWithdraw;
     private long nowNs;
@@ -175,6 +179,9 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Forgets what others have withdrawn their pins from, and returns those of this shard's that it no longer needs. */
     public List<FutureName> withdraw(FutureTable table) {
+        if (visitsLeft <= 0) {
+            return List.of();
+        }
         if (mayForgetMore && !keptAtCommit.isEmpty()) {
             forgetUnpinned(keptAtCommit, table);
         }
@@ -278,6 +285,7 @@ public final class Subscriptions implements FutureTable.Listener {
         indirectlyPinned.values().forEach(pins -> pins.values().removeIf(pinned -> pinned < epoch));
         indirectlyPinned.values().removeIf(Map::isEmpty);
         forgetUnpinned(keptAtCheckpoint, table);
+        visitsLeft = VISITS_PER_COMMIT;
         unknownAtCheckpoint.stream()
                 .filter(name -> !isPinned(name, epoch) && !table.has(name))
                 .forEach(subscribers::remove);
@@ -299,6 +307,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private void forgetUnpinned(List<FutureName> names, FutureTable table) {
         Set<FutureName> pinned = new HashSet<>(pinnedIn.keySet());
         pinned.addAll(indirectlyPinned.keySet());
+        visitsLeft -= pinned.size() + names.size() + withdrawable.size();
         table.forget(names, pinned);
         keptAtCommit = names.stream().filter(table::has).toList();
         mayForgetMore = false;

@@ -4,6 +4,7 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import idem.api.Future;
 import idem.api.Idem;
 import idem.api.Program;
@@ -11,6 +12,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.host.HostSettings;
 import idem.examples.common.Sizes;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +83,24 @@ class FutureChainsTest {
     @Test
     void soAreThoseThatTwoObjectsWroteInTurns() {
         assertThat(peakBytesOfShifts(2)).as("bytes on the fullest node").isLessThan(12 << 20);
+    }
+
+    /** What the simulator's one thread allocates stands for its work. */
+    @Test
+    void forgettingALongHistoryOfTwoObjectsCostsOnlyAFewTimesWhatWritingItDoes() {
+        long dropped = bytesAllocatedByShifts(4000);
+
+        assertThat(dropped).as("bytes allocated").isLessThan(4 * bytesAllocatedByShifts(10_000));
+    }
+
+    private static long bytesAllocatedByShifts(int every) {
+        var script = new Script(
+                Workload.sized(Shifts.class, "clerks=2", "pages=8000", "width=150", "every=" + every),
+                new Conditions(1, 3, new HostSettings(1, 1 << 30, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        script.runUntilSaved(1);
+        return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
     private static long peakBytesOfShifts(int clerks) {
@@ -157,20 +177,24 @@ class FutureChainsTest {
 
         @Override
         public void wire(Wiring wiring) {
-            Clerk[] clerks = new Clerk[new Sizes(wiring.input(), "clerks").get("clerks", 1, 1)];
+            var sizes = new Sizes(wiring.input(), "clerks", "pages", "every", "width");
+            int pages = sizes.get("pages", 1, 2000);
+            int every = sizes.get("every", 1, 50);
+            int width = sizes.get("width", 1, 2048);
+            Clerk[] clerks = new Clerk[sizes.get("clerks", 1, 1)];
             for (int id = 0; id < clerks.length; id++) {
                 clerks[id] = wiring.declare("clerk-" + id, Clerk.class);
             }
             for (int id = 0; id < clerks.length; id++) {
                 Press press = wiring.create(
-                        "press-" + id, Press.class, (_, previous) -> Future.of(new Page(new long[2048], previous)));
+                        "press-" + id, Press.class, (_, previous) -> Future.of(new Page(new long[width], previous)));
                 Clerk next = clerks[(id + 1) % clerks.length];
                 Publisher results = wiring.publisher("length-" + id);
                 String name = "length-" + id;
                 wiring.define(clerks[id], (number, last) -> {
-                    Future<Page> page = press.print(number, number % 50 == 0 ? null : last);
+                    Future<Page> page = press.print(number, number % every == 0 ? null : last);
                     int length = page.get().text().length;
-                    if (number < 2000) {
+                    if (number < pages) {
                         next.carryOn(number + 1, page);
                     } else {
                         results.publish(name, Integer.toString(length));
