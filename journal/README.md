@@ -119,6 +119,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](bug-a-majority-waits-for-one-dead-voter.md): A majority with sound disks waited for one dead voter.
 - [a-pause-fails-runs-that-share-a-node](bug-a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
+- [a-pause-fills-the-disks-for-good](bug-a-pause-fills-the-disks-for-good.md): The copies that were made while one node was paused filled the other disks.
 - [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](bug-absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [backup-copied-over-a-folder](bug-backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
@@ -357,6 +358,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [submitted-file-is-not-synced](bug-submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
 - [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](bug-successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
+- [surplus-copies-are-never-dropped](bug-surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stays when that is back.
 - [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [task-results-fill-the-heap](bug-task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](bug-tasks-have-no-flow-control.md): Waiting tasks were not bounded.

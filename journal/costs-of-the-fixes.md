@@ -73,6 +73,7 @@ These do more work than before:
 - A voter whose syncs or control thread hang for 5 s is out of the cluster until they end.
 - A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.
 - A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
+- Disks that are three quarters full [take no third copy](bug-a-pause-fills-the-disks-for-good.md) in place of an absent node's until that is removed or replaced.
 - While a node drains, results wait for two of the live machines that stay.
 - In a cluster that has been recovered, removing a node that has not run since, or that stopped soon after it started, needs `--lost`.
 - When a delay begins, seats [wait some seconds longer](bug-overload-keeps-restarting-seats.md) before they lengthen their timeouts.

@@ -34,4 +34,7 @@ public sealed interface BlobAnswer {
 
     /** Stands in for an answer that did not come, and says nothing about what the disk holds. */
     record Silence() implements BlobAnswer {}
+
+    /** The disk works, but lacks the room that it was asked to keep. */
+    record Declined() implements BlobAnswer {}
 }

@@ -137,6 +137,11 @@ public final class BlobFolder implements Volume {
     }
 
     @Override
+    public long freeBytes() {
+        return copies.toFile().getUsableSpace();
+    }
+
+    @Override
     public byte @Nullable [] read(String sha256, int size, int offset) throws IOException {
         for (Copy copy : copiesOf(sha256)) {
             try (RandomAccessFile file = new RandomAccessFile(pathOf(copy).toFile(), "r")) {

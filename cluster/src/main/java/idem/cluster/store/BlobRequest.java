@@ -32,8 +32,12 @@ public sealed interface BlobRequest {
     /** Checks the disk's copies of a blob, and drops those that are corrupt. The answer says if none is left. */
     record Verify(String sha256) implements BlobRequest {}
 
-    /** Fetches a lasting blob from its holders, and keeps a synced copy. */
-    record Replicate(BlobRef blob) implements BlobRequest {}
+    /**
+     * Fetches a lasting blob from its holders, and keeps a synced copy.
+     *
+     * @param keepFreeBytes if positive, the disk declines a copy that would leave it less room than this
+     */
+    record Replicate(BlobRef blob, long keepFreeBytes) implements BlobRequest {}
 
     /**
      * Asks which of some lasting blobs the disk holds, and has it count those as just written, so that no collection that

@@ -60,13 +60,8 @@ final class DiskService implements RequestHandler {
 
     @Override
     public CompletableFuture<byte[]> answer(Peer from, byte[] body) {
-        return CompletableFuture.supplyAsync(() -> Disks.REQUESTS.decode(body), volume.io())
-                .thenCompose(addressed -> {
-                    if (addressed.disk() != id) {
-                        throw new IllegalStateException("this node has disk " + id + ", not " + addressed.disk());
-                    }
-                    return serve(addressed.request());
-                })
+        return CompletableFuture.completedFuture(body)
+                .thenComposeAsync(bytes -> serve(requestIn(bytes)), volume.io())
                 .thenApply(Disks.ANSWERS::encode);
     }
 
@@ -88,6 +83,15 @@ final class DiskService implements RequestHandler {
         var _ = change(() -> volume.dropCheckpoints(run));
     }
 
+    private BlobRequest requestIn(byte[] body) {
+        BlobRequest.Addressed addressed = Disks.REQUESTS.decode(body);
+        if (addressed.disk() != id) {
+            throw new IllegalStateException("this node has disk " + id + ", not " + addressed.disk());
+        }
+        return addressed.request();
+    }
+
+    /** May block on the disk. */
     private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
         return switch (request) {
             case BlobRequest.Write write -> write(write);
@@ -100,7 +104,10 @@ final class DiskService implements RequestHandler {
                 spread.fetch(blob).thenApply(content -> new BlobAnswer.Piece(Content.pieceAt(content, offset)));
             case BlobRequest.Verify(String sha256) ->
                 mayWrite(() -> volume.verify(sha256) ? DONE : new BlobAnswer.Missing());
-            case BlobRequest.Replicate(BlobRef blob) -> replicate(blob);
+            case BlobRequest.Replicate(BlobRef blob, long keepFreeBytes) ->
+                keepFreeBytes > 0 && volume.freeBytes() - blob.size() < keepFreeBytes
+                        ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
+                        : replicate(blob);
             case BlobRequest.Hold(List<String> hashes, long readWithinMs) ->
                 onDisk(() -> new BlobAnswer.Held(hashes.stream()
                         .filter(sha256 -> hold(sha256, readWithinMs))

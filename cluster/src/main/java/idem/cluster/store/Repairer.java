@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * <p>Each round surveys a few disks, <em>then</em> reads the catalogue, and then acts. In that order, a blob that a
  * survey saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
  * deposed or paused in between.
+ *
+ * <p>No sound copy of a wanted blob is ever deleted. So one that only stands in for a holder that is away, and will be surplus
+ * when that is back, is not given the last of a disk's room.
  */
 public final class Repairer implements AutoCloseable {
     private static final Duration ROUND = Duration.ofMillis(500);
@@ -36,6 +39,9 @@ public final class Repairer implements AutoCloseable {
     private static final Duration REST = Duration.ofSeconds(5);
     /** A blob is stored before the control state names it. Whoever takes longer than this holds it, or must store it again. */
     private static final Duration ORPHAN_AGE = Duration.ofMinutes(30);
+
+    /** Stand-ins leave a quarter of a disk's room for blobs free, however large it is and whatever else it is used for. */
+    private static final int HELD_PER_FREE_BYTE = 3;
 
     private final Disks disks;
     private final Catalogue catalogue;
@@ -57,6 +63,14 @@ public final class Repairer implements AutoCloseable {
     private final Set<String> failed = new LinkedHashSet<>();
 
     private final Set<Integer> resting = new HashSet<>();
+    /** The disks that have lately declined a stand-in. They are still sent other copies. */
+    private final Set<Integer> tight = new HashSet<>();
+    /** What each disk is on record as holding, with what it has been sent since this round began. */
+    private final Map<Integer, Long> bytesByDisk = new HashMap<>();
+
+    /** What each disk is being sent, which its free space may not show yet. */
+    private final Map<Integer, Long> copyingBytes = new HashMap<>();
+
     private int copying;
     /** The blobs that this round has yet to look at. */
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
@@ -109,6 +123,8 @@ public final class Repairer implements AutoCloseable {
             survey.pages().forEach(page -> collect(survey.disk(), page, blobs.keySet(), wanted));
         }
         wantedBefore = blobs;
+        bytesByDisk.clear();
+        blobs.values().forEach(blob -> blob.holders().forEach(disk -> count(blob, disk)));
         failed.retainAll(blobs.keySet());
         unreviewed = Stream.concat(
                         blobs.values().stream().filter(blob -> !failed.contains(blob.sha256())),
@@ -203,12 +219,31 @@ public final class Repairer implements AutoCloseable {
                 .filter(Objects::nonNull)
                 .map(Disk::machine)
                 .collect(Collectors.toSet());
+        boolean standIn = used.size() >= 2 && machinesThatMayKeep(blob, without) >= disks.copies();
         disks.ringFor(blob.sha256()).stream()
                 .filter(disk ->
                         !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
-                .filter(disk -> !resting.contains(disk.id()))
+                .filter(disk -> !resting.contains(disk.id()) && !(standIn && tight.contains(disk.id())))
                 .findFirst()
-                .ifPresent(target -> track(blob, copy(blob, target)));
+                .ifPresent(target -> track(blob, copy(blob, target, standIn)));
+    }
+
+    /** Counts the holders' machines, live or not, but for those that have left, are leaving or have lost their copies. */
+    private long machinesThatMayKeep(BlobRef blob, Set<Integer> without) {
+        return blob.holders().stream()
+                .filter(id -> !without.contains(id)
+                        && !disks.directory().isRetired(id)
+                        && !disks.directory().isDraining(id))
+                .map(disks::find)
+                .filter(Objects::nonNull)
+                .map(Disk::machine)
+                .distinct()
+                .count();
+    }
+
+    /** Returns how many bytes the disk has with this blob. */
+    private long count(BlobRef blob, int disk) {
+        return bytesByDisk.merge(disk, (long) blob.size(), Long::sum);
     }
 
     private void track(BlobRef blob, CompletableFuture<?> repair) {
@@ -221,20 +256,32 @@ public final class Repairer implements AutoCloseable {
                 loop);
     }
 
-    private CompletableFuture<?> copy(BlobRef blob, Disk target) {
-        CompletableFuture<BlobAnswer> copied = disks.ask(target, new BlobRequest.Replicate(blob), timeToCopy(blob));
+    private CompletableFuture<?> copy(BlobRef blob, Disk target, boolean standIn) {
+        long heldBytes = count(blob, target.id());
+        long keepFreeBytes = standIn
+                ? BlobStore.HEADROOM_BYTES + heldBytes / HELD_PER_FREE_BYTE + copyingBytes.getOrDefault(target.id(), 0L)
+                : 0;
+        CompletableFuture<BlobAnswer> copied =
+                disks.ask(target, new BlobRequest.Replicate(blob, keepFreeBytes), timeToCopy(blob));
+        copyingBytes.merge(target.id(), (long) blob.size(), Long::sum);
         copying++;
         return copied.thenComposeAsync(
                 answer -> {
                     copying--;
+                    copyingBytes.merge(target.id(), (long) -blob.size(), Long::sum);
                     failed.remove(blob.sha256());
                     if (answer instanceof BlobAnswer.Unwritable && resting.add(target.id())) {
                         life.after(REST, () -> resting.remove(target.id()));
                     }
+                    if (answer instanceof BlobAnswer.Declined && tight.add(target.id())) {
+                        life.after(REST, () -> tight.remove(target.id()));
+                    }
                     repairMore();
                     if (!(answer instanceof BlobAnswer.Done)) {
                         failed.add(blob.sha256());
-                        disks.shun(target);
+                        if (!(answer instanceof BlobAnswer.Declined)) {
+                            disks.shun(target);
+                        }
                         return CompletableFuture.completedFuture(null);
                     }
                     mark(lacking, blob, target.id(), false);

@@ -13,6 +13,8 @@ public interface Volume extends AutoCloseable {
     /** Writes a piece. After the last one, the blob survives a power cut. */
     void write(BlobRequest.Write write) throws IOException;
 
+    long freeBytes();
+
     /** Returns a piece, or null if there is no copy. The reader checks the whole, and calls {@link #verify} if it is wrong. */
     byte @Nullable [] read(String sha256, int size, int offset) throws IOException;
 

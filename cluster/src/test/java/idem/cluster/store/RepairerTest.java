@@ -4,6 +4,7 @@ import static idem.cluster.store.Shelves.bytes;
 import static idem.cluster.store.Shelves.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -170,6 +171,70 @@ class RepairerTest {
                 assertThat(shelves.disksWith(result)).contains(1);
             }
         }
+    }
+
+    @Test
+    void aDiskKeepsRoomWhileAHolderIsAwayButNotOnceThatIsGone() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(4))) {
+            List<BlobRef> results = resultsOfWhichDiskZeroIsAway(shelves, 40);
+            long bytes = results.stream().mapToLong(BlobRef::size).sum();
+            shelves.capacities.put(3, bytes);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> shelves.bytesOn(3) > bytes / 4);
+                Thread.sleep(1_500);
+                assertThat(shelves.bytesOn(3)).isLessThan(bytes * 9 / 10);
+                assertThat(shelves.store(3).isUnwritable()).isFalse();
+
+                shelves.retired.add(0);
+                eventually(() -> shelves.bytesOn(3) == bytes);
+            }
+        }
+    }
+
+    @Test
+    void aDiskGivesItsLastRoomToAResultWithOneLiveCopy() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(4))) {
+            BlobRef result = resultsOfWhichDiskZeroIsAway(shelves, 1).getFirst();
+            shelves.capacities.put(3, (long) result.size());
+            shelves.suspected.add(1);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+                eventually(() -> shelves.disksWith(result).contains(3));
+            }
+        }
+    }
+
+    @Test
+    @OpenBug(name = "surplus-copies-are-never-dropped", symptom = "the disks with a copy")
+    void aFourthCopyGoesOnceTheHolderThatWasAwayIsBack() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(4))) {
+            BlobRef result = resultsOfWhichDiskZeroIsAway(shelves, 1).getFirst();
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
+                eventually(() -> shelves.named.get(result.sha256()).holders().contains(3));
+                shelves.suspected.clear();
+                Thread.sleep(2_000);
+                assertThat(shelves.disksWith(result))
+                        .as("the disks with a copy")
+                        .hasSize(3);
+            }
+        }
+    }
+
+    /** Names results that are on disks 0, 1 and 2. */
+    private static List<BlobRef> resultsOfWhichDiskZeroIsAway(Shelves shelves, int count) throws Exception {
+        shelves.retired.add(3);
+        try (BlobClient client = new BlobClient(shelves.client, shelves)) {
+            for (int size = 10_000; size < 10_000 + count; size++) {
+                BlobRef result = client.putLasting(bytes(size)).get();
+                shelves.named.put(result.sha256(), result);
+            }
+        }
+        try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+            eventually(() -> shelves.named.values().stream()
+                    .allMatch(result -> result.holders().size() == 3));
+        }
+        shelves.retired.clear();
+        shelves.suspected.add(0);
+        return List.copyOf(shelves.named.values());
     }
 
     /** Names results that are on disks 0 and 1, but for the last in the catalogue's order, which is only on 0. */

@@ -13,6 +13,8 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Integer> retired = ConcurrentHashMap.newKeySet();
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
+    final Map<Integer, Long> capacities = new ConcurrentHashMap<>();
     volatile Disposal disposal = Disposal.USUAL;
     final Transport client;
     final ThreadLoop loop = ThreadLoop.named("stores");
@@ -89,12 +92,33 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
         stores.put(
                 id,
                 new BlobStore(
-                        new BlobFolder(folderOf(id), System::nanoTime),
+                        limited(id, new BlobFolder(folderOf(id), System::nanoTime)),
                         new ResultIndex(folderOf(id).resolve("index")),
                         id,
                         transports.get(id),
                         new Disks(transports.get(id), this, loop),
                         betweenLayerScrubs));
+    }
+
+    /** Makes a disk report that its free space is what its copies leave of its capacity, if it has been given one. */
+    private Volume limited(int id, Volume volume) {
+        return (Volume) Proxy.newProxyInstance(
+                Volume.class.getClassLoader(), new Class<?>[] {Volume.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("freeBytes") && capacities.containsKey(id)) {
+                        return BlobStore.HEADROOM_BYTES + capacities.get(id) - bytesOn(id);
+                    }
+                    try {
+                        return method.invoke(volume, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+
+    long bytesOn(int id) {
+        return Stream.of(folderOf(id).resolve("copies").toFile().listFiles())
+                .mapToLong(File::length)
+                .sum();
     }
 
     void stop(int id) {

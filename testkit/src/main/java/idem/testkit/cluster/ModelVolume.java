@@ -63,6 +63,11 @@ final class ModelVolume implements Volume {
     }
 
     @Override
+    public long freeBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public byte @Nullable [] read(String sha256, int size, int offset) {
         return find(sha256)
                 .map(whole -> Arrays.copyOfRange(whole, offset, Math.min(size, offset + BlobRequest.PIECE_BYTES)))
