@@ -10,11 +10,12 @@ In code that is not rewritten, a store to a field in front of a loop was lost in
 **Fix.** No allocation of the program's can be removed any more. That takes three things.
 - [Escape analysis is off](bug-jit-restores-a-copy-wrongly.md), so only an allocation without any use is removed.
 - `ReduceFieldZeroing` is off, so a store to a new object is a use of it. The constructor of every class of the program's that has a field makes such a store.
-- The rewrites hand each new array without an initializer to `NewArrays.use`, which the compiler can't see through.
+- The rewrites hand each new array without an initializer to `Allocations.use`, which the compiler can't see through. So they do with an object of the JDK's that is made without arguments,
+  since an unused `new CRC32()` lost the updates of another.
 
 The two flags alone made it worse: of 120 loops of this kind, 16 were wrong before, 27 with the flags, and none with the rewrite as well. Turning off `UseTLAB` also cures it, but sends every allocation through the JVM's slow path.
 The code of the JDK and of the engine is not rewritten. It could still be hit where it makes an object that it neither writes to nor keeps, and we know of no such place.
 
-**Test.** In `MiscompiledTest`: `anUnusedAllocationTakesNoStoreWithIt`, which needs the rewrite, `aStoreInFrontOfANewArrayIsNotLost` and `aChoiceBetweenNewObjectsLosesNoStore`.
+**Test.** In `MiscompiledTest`: `anUnusedAllocationTakesNoStoreWithIt` and `anUnusedObjectOfTheJdksTakesNoStoreWithIt`, which need the rewrite, `aStoreInFrontOfANewArrayIsNotLost` and `aChoiceBetweenNewObjectsLosesNoStore`.
 
-**Cost.** A new object's fields are zeroed before they are set. Each new array takes four bytes of code and one volatile read. See [the measurements](why-the-optimizing-compiler-stays.md).
+**Cost.** A new object's fields are zeroed before they are set. Each call of `use` takes four bytes of code and one volatile read. See [the measurements](why-the-optimizing-compiler-stays.md).

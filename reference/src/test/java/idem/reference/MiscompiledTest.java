@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 
 /** Plain Java 25 gets these wrong once they are hot, so each repeats its work until it is. */
@@ -478,6 +479,60 @@ class MiscompiledTest {
         }
     }
 
+    public static final class HotChecksums extends Scenario {
+        @Override
+        public Object compute() {
+            var sum = new CRC32();
+            add(sum, 20);
+            long first = sum.getValue();
+            int wrong = 0;
+            for (int i = 0; i < 20_000; i++) {
+                sum.reset();
+                add(sum, 20);
+                wrong += sum.getValue() == first ? 0 : 1;
+            }
+            return wrong + " wrong";
+        }
+
+        private static void add(CRC32 sum, int count) {
+            for (int i = 0; i < count; i++) {
+                sum.update(i);
+                var _ = new CRC32();
+            }
+        }
+    }
+
+    /** Each of these reads bytes through an intrinsic, between two stores to them. */
+    public static final class HotBytes extends Scenario {
+        private final byte[] code = new byte[6];
+        private final byte[] wanted = new byte[6];
+
+        @Override
+        public Object compute() {
+            int[] wrong = new int[2];
+            for (int i = 0; i < 50_000; i++) {
+                wrong[0] += matches() ? 0 : 1;
+                wrong[1] += find() == 1 ? 0 : 1;
+            }
+            return Arrays.toString(wrong);
+        }
+
+        private boolean matches() {
+            code[1] = 0;
+            boolean same = Arrays.equals(code, wanted);
+            code[1] = 1;
+            return same;
+        }
+
+        private static int find() {
+            var text = new StringBuilder("a-cdef");
+            text.setCharAt(1, 'b');
+            int at = text.indexOf("bc");
+            text.setCharAt(1, '-');
+            return at;
+        }
+    }
+
     @Test
     void hotCodeGivesWhatColdCodeDoesInAJvmWithTheUsualSettings() throws Exception {
         assertAnswer(Hot.class, "rotated true, shifted true, compressed true");
@@ -531,6 +586,16 @@ class MiscompiledTest {
     @Test
     void anUnusedAllocationTakesNoStoreWithIt() throws Exception {
         assertAnswer(HotScratch.class, "[0, 0, 0, 0, 0, 0]", "-XX:+UseSerialGC");
+    }
+
+    @Test
+    void anUnusedObjectOfTheJdksTakesNoStoreWithIt() throws Exception {
+        assertAnswer(HotChecksums.class, "0 wrong", "-XX:+UseSerialGC");
+    }
+
+    @Test
+    void aReadOfBytesBetweenTwoStoresSeesOnlyTheFirst() throws Exception {
+        assertAnswer(HotBytes.class, "[0, 0]", "-XX:+UseSerialGC");
     }
 
     private static void assertAnswer(Class<? extends Scenario> program, String answer, String... options)

@@ -14,8 +14,8 @@ import javax.management.ObjectName;
  * may then see a store that comes after it.
  */
 final class Intrinsics {
-    private static final String UNSOUND =
-            "_equalsC,_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray";
+    private static final String UNSOUND = "_equalsB,_equalsC,_indexOfIL,_indexOfIU,_indexOfIUL,"
+            + "_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray";
 
     /** It needs {@code -XX:+UnlockDiagnosticVMOptions} in front of it. */
     static final String OPTION = "-XX:DisableIntrinsic=" + UNSOUND;

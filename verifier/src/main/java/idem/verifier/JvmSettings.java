@@ -50,7 +50,7 @@ public final class JvmSettings {
             // Two branches that have never been taken are folded into one, which then resumes at the first.
             "SplitIfBlocks",
             "false",
-            // A new object that is only written to counts as unused. For the harm in that, see NewArrays.
+            // A new object that is only written to counts as unused. For the harm in that, see Allocations.
             "ReduceFieldZeroing",
             "false");
 

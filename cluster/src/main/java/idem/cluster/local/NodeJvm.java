@@ -38,7 +38,8 @@ public final class NodeJvm {
             "-XX:-SplitIfBlocks",
             "-XX:-ReduceFieldZeroing",
             "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:DisableIntrinsic=_equalsC,_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray",
+            "-XX:DisableIntrinsic=_equalsB,_equalsC,_indexOfIL,_indexOfIU,_indexOfIUL,"
+                    + "_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray",
             "--sun-misc-unsafe-memory-access=allow",
             "--enable-native-access=ALL-UNNAMED");
 

@@ -96,9 +96,9 @@ public final class Rewriter {
         method.access &= ~Opcodes.ACC_SYNCHRONIZED;
         Calls calls = new Calls(hierarchy, method);
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
-            if (makesBlankArray(instruction)) {
+            if (makesBlankArray(instruction) || makesBlankJdkObject(instruction)) {
                 method.instructions.insert(
-                        instruction, Substitutes.runtime("NewArrays", "use", "(Ljava/lang/Object;)V"));
+                        instruction, Substitutes.runtime("Allocations", "use", "(Ljava/lang/Object;)V"));
                 method.instructions.insert(instruction, new InsnNode(Opcodes.DUP));
             }
             switch (instruction.getOpcode()) {
@@ -128,7 +128,7 @@ public final class Rewriter {
         }
     }
 
-    /** See {@link idem.verifier.runtime.NewArrays}. An array with an initializer is used by that. */
+    /** See {@link idem.verifier.runtime.Allocations}. An array with an initializer is used by that. */
     private static boolean makesBlankArray(AbstractInsnNode instruction) {
         return switch (instruction.getOpcode()) {
             case Opcodes.NEWARRAY, Opcodes.ANEWARRAY, Opcodes.MULTIANEWARRAY ->
@@ -139,6 +139,18 @@ public final class Rewriter {
                         && call.owner.equals("java/lang/reflect/Array")
                         && call.name.equals("newInstance");
         };
+    }
+
+    /** A constructor of the JDK's that takes nothing may write nothing. */
+    private static boolean makesBlankJdkObject(AbstractInsnNode instruction) {
+        return instruction instanceof MethodInsnNode call
+                && call.name.equals("<init>")
+                && call.desc.equals("()V")
+                && Hierarchy.isPlatform(call.owner)
+                && call.getPrevious() instanceof InsnNode copy
+                && copy.getOpcode() == Opcodes.DUP
+                && copy.getPrevious() instanceof TypeInsnNode creation
+                && creation.getOpcode() == Opcodes.NEW;
     }
 
     /** See {@link idem.verifier.runtime.Products}. */

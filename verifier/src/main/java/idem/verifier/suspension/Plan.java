@@ -19,7 +19,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class Plan {
     /** Library calls that take constant time and never call back, besides static arithmetic. */
     private static final Set<String> BRIEF_CALLS = Set.of(
-            "idem/verifier/runtime/NewArrays.use",
+            "idem/verifier/runtime/Allocations.use",
             "java/lang/Object.<init>",
             "java/lang/Record.<init>",
             "java/lang/Enum.ordinal",
