@@ -17,3 +17,4 @@ An offer of a seat takes no detour, since one that came very late could make a s
 **Test.** `BrokenLinkTest` in the simulator, and `PairLinkTest` on Ratis. In 274 more schedules the link broke one way or both, either end restarted or not, and the third node came back whole or empty. Each committed within 11 s of its return.
 
 **Cost.** One new kind of request. A pair without a leader sends a few more greetings a second. A third node that never joined, and knows only the voter with the shorter log, is of no help.
+Larger groups take no detour. By a tester's reading, four voters could need one if one is dead, the link between two others is broken, and the last lags. That was not staged.

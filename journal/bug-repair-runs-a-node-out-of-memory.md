@@ -11,4 +11,4 @@
 **Test.** `RepairerTest.aNodeHasOneLargeRepairInItsHeapAtATime`. The new bound hid the bug that `OldBugsTest.repairsThatAllShareANarrowWindow` plants. That test now lifts the bound, and,
 as a second reader asked, also checks that the schedule passes with only the bound lifted.
 
-**Cost.** A node fetches and syncs large copies one after another, so their repair is slower. That was not measured.
+**Cost.** A node fetches and syncs large copies one after another, so their repair is slower, and small ones wait behind each. That was not measured.

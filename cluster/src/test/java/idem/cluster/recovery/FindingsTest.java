@@ -2,6 +2,7 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Lineage;
@@ -57,6 +58,18 @@ class FindingsTest {
         assertThat(findings.runs().getFirst().stranded())
                 .as("the results to add, with a third history")
                 .containsExactly(result("late", "2", 2));
+    }
+
+    /** The disks hold the same bytes if the second history saved the result, and must then have it added. */
+    @Test
+    @OpenBug(name = "recovery-adds-results-to-a-cancelled-run", symptom = "the results to add")
+    void soDoesOneThatTheOtherHistorysDisksHaveYetToHearOf() {
+        add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
+        add(1, Set.of(1L, 3L), run("a", null, List.of(), List.of(result("late", "2"))), "2");
+
+        assertThat(findings.runs().getFirst().stranded())
+                .as("the results to add")
+                .isEmpty();
     }
 
     @Test
