@@ -51,7 +51,7 @@ Other programs, faults and separate machines were not timed.
 These do more work than before:
 - A checkpoint hashes its arrays with SHA-256, also those that did not change. Results, and futures' values from other shards, are hashed once more.
 - The JVM no longer vectorizes loops unasked, since it got some of them wrong. More loops poll, and each poll reads one more field.
-- The JVM does without escape analysis and some other passes, which [costs the main job's arithmetic about a fifth](why-the-optimizing-compiler-stays.md).
+- The JVM does without escape analysis and some other passes, which [costs the main job's arithmetic up to a fifth](why-the-optimizing-compiler-stays.md).
 - The leader asks a blob's holders before the ledger names it, which is one more round trip for each batch of results. A submission takes two more.
 - A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
 - The leader checks each new program again in a process of its own, which delays a submission by a second or two, and by ten or more with a large library.

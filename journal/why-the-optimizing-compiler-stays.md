@@ -12,8 +12,11 @@ These are core-seconds of `bench/run small --set samples=4000 --nodes 1 --heap 2
 | without C2 | 48.2 | 31.3 |
 
 On `medium`, which is mostly the engine's work, the three flags made no clear difference: 67.3 and 69.3 core-seconds, and 93.1 and 91.2 with `--lanes`.
+Nor did they in a later pair of runs side by side, which had the rewrite of allocations too: 21.4 and 20.8 for the plain job above, and 21.1 and 19.7 with `--lanes` and 16,000 samples. So their cost is somewhere between nothing and a fifth.
 
 So C2 stays on, without the optional passes that have been wrong, since the main job would take at least twice as long without it. Whoever prefers the simpler compiler can have it with no other change:
 nodes and `idem verify` take the option from `IDEM_JAVA_OPTS`. A run that used C2 and is verified without it has been computed by both compilers.
+
+With these settings, some 15,000 generated methods on arrays, objects and strings, and 35,000 on arithmetic, range tests and loops, gave the same answers hot as cold on the reference.
 
 Two gaps remain in a JVM that the launcher did not start, such as a test's. Methods of the JDK that were compiled before Idem changed the flags keep their code, and so does the application's own. A program's classes are always loaded later.
