@@ -202,6 +202,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-folds-a-range-test-wrongly](bug-jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
 - [jit-joins-the-wrong-strings](bug-jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-loses-a-store-beside-an-allocation](bug-jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.
+- [jit-loses-stores-beside-an-empty-text](bug-jit-loses-stores-beside-an-empty-text.md): A loop lost its stores beside an empty array of the JDK's.
 - [jit-reads-a-copy-wrongly](bug-jit-reads-a-copy-wrongly.md): A fresh copy of an array showed a later store.
 - [jit-reads-an-array-after-it-has-changed](bug-jit-reads-an-array-after-it-has-changed.md): A hash, a comparison or a copy of an array saw a later store.
 - [jit-restores-a-copy-wrongly](bug-jit-restores-a-copy-wrongly.md): A copy of an array took on a later change of its original.

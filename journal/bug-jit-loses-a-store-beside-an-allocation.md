@@ -14,7 +14,7 @@ In code that is not rewritten, a store to a field in front of a loop was lost in
   since an unused `new CRC32()` lost the updates of another.
 
 The two flags alone made it worse: of 120 loops of this kind, 16 were wrong before, 27 with the flags, and none with the rewrite as well. Turning off `UseTLAB` also cures it, but sends every allocation through the JVM's slow path.
-The code of the JDK and of the engine is not rewritten. It could still be hit where it makes an object that it neither writes to nor keeps, and we know of no such place.
+The code of the JDK and of the engine is not rewritten. It could still be hit where it makes an object that it neither writes to nor keeps, and [some such places](bug-jit-loses-stores-beside-an-empty-text.md) were found later.
 
 **Test.** In `MiscompiledTest`: `anUnusedAllocationTakesNoStoreWithIt` and `anUnusedObjectOfTheJdksTakesNoStoreWithIt`, which need the rewrite, `aStoreInFrontOfANewArrayIsNotLost` and `aChoiceBetweenNewObjectsLosesNoStore`.
 

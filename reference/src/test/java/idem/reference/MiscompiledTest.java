@@ -12,6 +12,7 @@ import java.lang.reflect.Array;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32;
@@ -502,6 +503,50 @@ class MiscompiledTest {
         }
     }
 
+    /** In each loop the JDK makes an empty array of the same type as the marks, and nobody reads it. */
+    public static final class HotEmpties extends Scenario {
+        @Override
+        public Object compute() {
+            int[] wrong = new int[3];
+            for (int i = 0; i < 20_000; i++) {
+                wrong[0] += besideAnEmptyText(20) == 1 ? 0 : 1;
+                wrong[1] += besideAnEmptyList(20) == null ? 1 : 0;
+                wrong[2] += besideAddingNothing(20) == null ? 1 : 0;
+            }
+            return Arrays.toString(wrong);
+        }
+
+        private static int besideAnEmptyText(int count) {
+            char[] marks = new char[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                for (char letter : "".toCharArray()) {
+                    marks[i] += letter;
+                }
+            }
+            return marks[0];
+        }
+
+        private static Object besideAnEmptyList(int count) {
+            Object[] marks = new Object[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = "set";
+                var _ = Collections.emptyList().toArray();
+            }
+            return marks[0];
+        }
+
+        private static Object besideAddingNothing(int count) {
+            Object[] marks = new Object[20];
+            List<Object> all = new ArrayList<>();
+            for (int i = 0; i < count; i++) {
+                marks[i] = "set";
+                all.addAll(Collections.emptyList());
+            }
+            return marks[0];
+        }
+    }
+
     /** Each of these reads bytes through an intrinsic, between two stores to them. */
     public static final class HotBytes extends Scenario {
         private final byte[] code = new byte[6];
@@ -591,6 +636,11 @@ class MiscompiledTest {
     @Test
     void anUnusedObjectOfTheJdksTakesNoStoreWithIt() throws Exception {
         assertAnswer(HotChecksums.class, "0 wrong", "-XX:+UseSerialGC");
+    }
+
+    @Test
+    void norDoesAnEmptyArrayThatTheJdkMakes() throws Exception {
+        assertAnswer(HotEmpties.class, "[0, 0, 0]", "-XX:+UseSerialGC");
     }
 
     @Test

@@ -17,6 +17,13 @@ final class Intrinsics {
     private static final String UNSOUND = "_equalsB,_equalsC,_indexOfIL,_indexOfIU,_indexOfIUL,"
             + "_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray";
 
+    /**
+     * The JDK's own code may leave the arrays from these unused, with the harm that {@link idem.verifier.runtime.Allocations}
+     * describes, unless they are never inlined. The launcher says the same.
+     */
+    private static final String KEPT_APART =
+            "\"-java/util/*.toArray\", \"-java/lang/String.toCharArray\", \"-java/lang/String.getBytes\"";
+
     /** It needs {@code -XX:+UnlockDiagnosticVMOptions} in front of it. */
     static final String OPTION = "-XX:DisableIntrinsic=" + UNSOUND;
 
@@ -45,7 +52,7 @@ final class Intrinsics {
         try {
             Path file = Files.createTempFile("idem-directive", ".json");
             try {
-                Files.writeString(file, "[{match: \"*.*\", c2: {Enable: true}}]");
+                Files.writeString(file, "[{match: \"*.*\", c2: {Enable: true, inline: [" + KEPT_APART + "]}}]");
                 Object answer = ManagementFactory.getPlatformMBeanServer()
                         .invoke(
                                 new ObjectName("com.sun.management:type=DiagnosticCommand"),

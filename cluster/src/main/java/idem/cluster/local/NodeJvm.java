@@ -40,6 +40,10 @@ public final class NodeJvm {
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:DisableIntrinsic=_equalsB,_equalsC,_indexOfIL,_indexOfIU,_indexOfIUL,"
                     + "_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray",
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,java.util.*::toArray",
+            "-XX:CompileCommand=dontinline,java.lang.String::toCharArray",
+            "-XX:CompileCommand=dontinline,java.lang.String::getBytes",
             "--sun-misc-unsafe-memory-access=allow",
             "--enable-native-access=ALL-UNNAMED");
 
@@ -47,7 +51,6 @@ public final class NodeJvm {
             // Making a method suspendable can take it over the size at which the JIT gives up.
             "-XX:-DontCompileHugeMethods",
             // Only optimized callers use the processor's SHA instructions, and these two are quick to compile.
-            "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.01",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.DigestBase::implCompressMultiBlock0,0.01",
             // A program's kernel allocates every one of its vectors until it is optimized.

@@ -128,7 +128,7 @@ public final class Rewriter {
         }
     }
 
-    /** See {@link idem.verifier.runtime.Allocations}. An array with an initializer is used by that. */
+    /** See {@link idem.verifier.runtime.Allocations}. An array with an initializer is used by that, and any from the JDK may be blank. */
     private static boolean makesBlankArray(AbstractInsnNode instruction) {
         return switch (instruction.getOpcode()) {
             case Opcodes.NEWARRAY, Opcodes.ANEWARRAY, Opcodes.MULTIANEWARRAY ->
@@ -136,8 +136,9 @@ public final class Rewriter {
                         || instruction.getNext().getNext().getOpcode() != Opcodes.ICONST_0;
             default ->
                 instruction instanceof MethodInsnNode call
-                        && call.owner.equals("java/lang/reflect/Array")
-                        && call.name.equals("newInstance");
+                        && Hierarchy.isPlatform(call.owner)
+                        && (call.desc.contains(")[")
+                                || (call.owner.equals("java/lang/reflect/Array") && call.name.equals("newInstance")));
         };
     }
 
