@@ -30,6 +30,7 @@ public final class DiskMark {
     private final AtomicBoolean syncing = new AtomicBoolean();
     private final Object noting = new Object();
     private volatile Mark synced;
+    private volatile Runnable afterSync = () -> {};
 
     /** With each leader's draw, it has those of all that came before. */
     private final AtomicReference<Set<Long>> draws;
@@ -60,6 +61,10 @@ public final class DiskMark {
 
     Mark synced() {
         return synced;
+    }
+
+    void afterSync(Runnable task) {
+        afterSync = task;
     }
 
     /** Returns the draws of all the leaders up to one of this disk's marks, or none if they are not known. */
@@ -145,6 +150,7 @@ public final class DiskMark {
         if (!now.equals(synced)) {
             disk.keepMark(now);
             synced = now;
+            afterSync.run();
         }
         keepDraws();
         return now;

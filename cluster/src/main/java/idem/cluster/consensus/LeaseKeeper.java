@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a node's {@link Lease} up to date. It is thread-safe. */
 final class LeaseKeeper {
@@ -13,6 +14,7 @@ final class LeaseKeeper {
     private final Map<String, Fence.Floor> inherited = new TreeMap<>();
 
     private final Map<String, Fence.Floor> own = new TreeMap<>();
+    private @Nullable Lease written;
 
     LeaseKeeper(SeatDisk disk, DiskMark mark) {
         this.disk = disk;
@@ -25,6 +27,7 @@ final class LeaseKeeper {
             inherited.putAll(found.floors());
             inherited.keySet().retainAll(disk.found());
         }
+        mark.afterSync(this::nameFirstLeader);
     }
 
     synchronized Optional<Fence.Floor> floorOf(String seat) {
@@ -36,11 +39,28 @@ final class LeaseKeeper {
         own.merge(seat, floor, Fence.Floor::max);
         Map<String, Fence.Floor> floors = new TreeMap<>(inherited);
         floors.putAll(own);
-        disk.keepLease(new Lease(floors, mark.synced().draw(), disk.uptimeNs()));
+        keep(new Lease(floors, mark.synced().draw(), disk.uptimeNs()));
     }
 
     synchronized void forget(String seat) {
         inherited.remove(seat);
         own.remove(seat);
+    }
+
+    /** A lease from before the disk's first mark would not count for the disk as it now is. This does not renew it. */
+    private synchronized void nameFirstLeader() {
+        long draw = mark.synced().draw();
+        if (written != null && written.draw() == 0 && draw != 0) {
+            try {
+                keep(new Lease(written.floors(), draw, written.renewedNs()));
+            } catch (IOException _) {
+                // The next promise names the leader too, or fails.
+            }
+        }
+    }
+
+    private void keep(Lease lease) throws IOException {
+        disk.keepLease(lease);
+        written = lease;
     }
 }
