@@ -42,6 +42,18 @@ time from the VM, most of all in the first run.
 | | core-seconds | 202, 192, 208 | 210, 207, 195 |
 | | most MiB on a node | 851 | 895 |
 
+All the fixes together cost `flood` about 9% of its time, and `medium` about 7%, by the medians. These are `1aa4a72` and `e9113150`, which has the compiler's last settings, timed in the same way.
+Every byte was right, and the worst runs are in the table.
+
+| work | | `1aa4a72` | `e9113150` |
+| --- | --- | --- | --- |
+| `flood` | seconds | 28.0, 27.2, 27.2 | 31.6, 29.4, 29.6 |
+| | core-seconds | 679, 650, 656 | 729, 691, 691 |
+| | most MiB on a node | 1,722 | 1,757 |
+| `medium` | seconds | 8.3, 7.8, 7.0 | 8.6, 8.3, 8.2 |
+| | core-seconds | 190, 181, 167 | 179, 173, 174 |
+| | most MiB on a node | 922 | 927 |
+
 At `8e634fe2`, `bench/run transpose --nodes 4 --heap 2300m` gave the right bytes in 156 s, on a busy machine.
 
 With the first fixes, one program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
@@ -58,6 +70,7 @@ These do more work than before:
 - Counted loops poll once in 262,144 turns. Where queues are deep, commits come more often, and large checkpoints take turns.
 - After a move or a recovery, [no shard saves a new result](bug-replay-misleads-other-shards.md) until every replay has caught up. Faults that come faster than that stop all results meanwhile. This was not timed.
 - Commits come more often where children hold much, or runs share a node. A very deep queue takes more stalls to be allowed.
+- Tasks whose results have been sent on [go at the pace of the commits](bug-task-results-fill-the-heap.md) while the backlog is full. A node repairs [large results one at a time](bug-repair-runs-a-node-out-of-memory.md).
 
 ## Availability
 - A disk whose write of a blob is over 5 s late takes its node out of the cluster until the write ends.
@@ -65,6 +78,7 @@ These do more work than before:
 - In a pair of voters, a copy of a silent one's folder takes its seat.
 - A recovery that makes a new group first waits for 16 s, where it waited for 8. A voter rewrites a small file in memory for each call that it confirms.
 - Starved voters stand for election up to 20 s later, and a node that dies in a deep overload is suspected up to a minute later.
+- A recovery waits up to a minute more for starved voters to elect a leader. A lone voter's partner may take 10 s longer to remove.
 - While nodes are away, a run for which the rest have no room waits.
 - A client takes longer to give up on a leader that is still named.
 - After a power cut, a group of four or five voters waits until there is a node at every voter's address, or for `idem cluster recover`.
@@ -87,6 +101,7 @@ These do more work than before:
 - Format 2 only adds to format 1, and a node takes such a folder over for good. Its unfinished runs fail, as under any other build, and keep their results.
 - An index may hold records of stranded results, in the shape of format 2. An earlier build reads them as unconfirmed.
 - Format 3 adds a file `histories` to format 2, and is taken over in the same way.
+- Batches and checkpoints have new kinds of future and of pin, and an index may hold disputed results, all in the old shapes. Nodes have new requests for detours, histories, disputes and stalls.
 - Nodes keep a memo and a lease in `/dev/shm`, and note the era and the voters in the cluster's folder.
 - The ledger, its entries, images (`IMG2`), outcomes, indexes and most messages have changed. Nodes of the two builds could not work together before, either.
 - A connection without TLS begins with a challenge.
@@ -100,3 +115,7 @@ These do more work than before:
 - A library's forbidden call halts its object, and can't be caught.
 - The check refuses a few more methods of the JDK, and a shaded library must be named in the manifest's `Idem-Libraries`.
 - Only the first 1,000 halts keep their messages, and only 10,000 halts and waits are listed. A run has at most 8,192 shards.
+- The dashboard and `ClusterClient` refuse a run of which a disk knows better, as the commands do.
+- A node exits with 1, and not 2, if its disk is full or failing as it starts.
+- Children whose paths pass 512 characters have shorter names. A method very near the JVM's limit may be refused as `too-large`.
+- A JVM that the launcher did not start must be able to write a temporary file.
