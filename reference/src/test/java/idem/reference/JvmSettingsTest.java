@@ -9,6 +9,9 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.UnsuitableJvmException;
 import idem.verifier.Verifier;
+import java.io.File;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +60,21 @@ class JvmSettingsTest {
     @ValueSource(strings = {"-XX:-EliminateAutoBox", "-XX:-EliminateNestedLocks"})
     void refusesAJvmWhoseCompiledCodeDependsOnEscapeAnalysisStayingOn(String option) throws Exception {
         assertThat(inAnotherJvm("RenamedLanguages", option).getLast()).endsWith("start it with -XX:-DoEscapeAnalysis");
+    }
+
+    @Test
+    void acceptsAJvmHoweverOftenItLoadsIdem() throws Exception {
+        List<URL> path = new ArrayList<>();
+        for (String entry : System.getProperty("java.class.path").split(File.pathSeparator)) {
+            path.add(Path.of(entry).toUri().toURL());
+        }
+        for (int time = 0; time < 60; time++) {
+            try (var loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+                loader.loadClass("idem.verifier.JvmSettings")
+                        .getMethod("require")
+                        .invoke(null);
+            }
+        }
     }
 
     @Test

@@ -34,8 +34,17 @@ final class Intrinsics {
 
     /** Turns them off unless the JVM was started so, and says whether they are off. */
     static synchronized boolean turnOff() {
-        off = off || (HotSpotFlags.addTo("DisableIntrinsic", UNSOUND) && addDirective());
+        off = off || hasDirective() || (HotSpotFlags.addTo("DisableIntrinsic", UNSOUND) && addDirective());
         return off;
+    }
+
+    /** A JVM takes only 50 directives, and may load Idem more often than that. */
+    private static boolean hasDirective() {
+        try {
+            return command("compilerDirectivesPrint").contains(UNSOUND);
+        } catch (JMException | JMRuntimeException _) {
+            return false;
+        }
     }
 
     private static boolean lacksThatCompiler() {
@@ -53,18 +62,22 @@ final class Intrinsics {
             Path file = Files.createTempFile("idem-directive", ".json");
             try {
                 Files.writeString(file, "[{match: \"*.*\", c2: {Enable: true, inline: [" + KEPT_APART + "]}}]");
-                Object answer = ManagementFactory.getPlatformMBeanServer()
-                        .invoke(
-                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                                "compilerDirectivesAdd",
-                                new Object[] {new String[] {"\"" + file + "\""}},
-                                new String[] {String[].class.getName()});
-                return String.valueOf(answer).contains("directives added");
+                return command("compilerDirectivesAdd", "\"" + file + "\"").contains("directives added");
             } finally {
                 Files.delete(file);
             }
         } catch (IOException | JMException | JMRuntimeException _) {
             return false;
         }
+    }
+
+    private static String command(String name, String... arguments) throws JMException {
+        boolean bare = arguments.length == 0;
+        return String.valueOf(ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        name,
+                        bare ? null : new Object[] {arguments},
+                        bare ? null : new String[] {String[].class.getName()}));
     }
 }
