@@ -112,6 +112,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-1293f960](promises-at-1293f960.md): the same, with the main job on 64 nodes that all stop and come back slowly.
 - [promises-at-8e634fe2](promises-at-8e634fe2.md): the same after the lease and the wait for replays, with quick restarts and frequent kills.
 - [promises-at-9815d2ec](promises-at-9815d2ec.md): the same, with new combinations of faults, and the known issues staged on real processes.
+- [the-reviews-scripts](the-reviews-scripts.md): what the scripts of the 124 bugs say after the last fixes.
 - [promises-at-e9113150](promises-at-e9113150.md): the same after the last fixes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 

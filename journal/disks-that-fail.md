@@ -97,6 +97,6 @@ ledger. Without `Newcomer`, `TornTail` and `Promises`, 3 of 18 power cuts while 
 before the time was up, and all survived.
 
 On `1293f960` it had about 5,700 trials. Of those, about 2,600 ran, in an order that is drawn from their names. Nine were not reached, and all the others survived.
-The whole sweep has not been run since `45f468b`.
+On `c8d2c4e4`, with folders of format 3, all 5,835 ran, in 84 minutes on a busy machine. Eleven were not reached, and the other 5,824 survived.
 
 It does not fail the opening or listing of a file, reorder the sectors of one write, or strike during a recovery, and it makes one fault at a time.

@@ -2,6 +2,8 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -30,5 +32,13 @@ class SuspectsTest {
             return CompletableFuture.supplyAsync(suspects::noteForNextLife, busy)
                     .join();
         }
+    }
+
+    @Test
+    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "the nodes' next lives")
+    void aRunThatHasRestartedThreeNodesOnceEachIsFailed() {
+        List<Suspects> nextLives = List.of(new Suspects(7), new Suspects(7), new Suspects(7));
+
+        assertThat(nextLives).as("the nodes' next lives").anyMatch(node -> node.hasFilledTheHeapTwice(7));
     }
 }
