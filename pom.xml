@@ -12,19 +12,19 @@
   </licenses>
 
   <modules>
-    <module>api</module>
-    <module>examples</module>
-    <module>corpus</module>
-    <module>workloads</module>
-    <module>bugs</module>
-    <module>verifier</module>
-    <module>reference</module>
-    <module>engine</module>
-    <module>cluster</module>
-    <module>testkit</module>
-    <module>cli</module>
+    <module>public/api</module>
+    <module>public/examples</module>
+    <module>testing/corpus</module>
+    <module>tools/workloads</module>
+    <module>testing/bugs</module>
+    <module>runtime/verifier</module>
+    <module>runtime/reference</module>
+    <module>runtime/engine</module>
+    <module>runtime/cluster</module>
+    <module>public/testkit</module>
+    <module>tools/cli</module>
     <module>bench</module>
-    <module>audit</module>
+    <module>testing/audit</module>
   </modules>
 
   <properties>

@@ -117,298 +117,5 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 
 ## Bugs
-Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The README lists [those that are still open](../README.md#known-issues).
-- [costs-of-the-fixes](costs-of-the-fixes.md): what they cost in speed and availability, and each change of format or protocol.
-- [a-backup-copy-drives-the-original](bug-a-backup-copy-drives-the-original.md): `cluster up` and `down` on a copy of a running cluster drove the original.
-- [a-fault-gathers-the-run](bug-a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
-- [a-majority-waits-for-one-dead-voter](bug-a-majority-waits-for-one-dead-voter.md): A majority with sound disks waited for one dead voter.
-- [a-pause-fails-runs-that-share-a-node](bug-a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
-- [a-pause-fills-the-disks-for-good](bug-a-pause-fills-the-disks-for-good.md): The copies that were made while one node was paused filled the other disks.
-- [abandoned-history-is-elected-after-a-recovery](bug-abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
-- [absent-nodes-shards-fill-a-survivor](bug-absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
-- [backup-copied-over-a-folder](bug-backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
-- [broken-link-and-restart-of-three](bug-broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
-- [broken-link-stops-the-founding](bug-broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
-- [callback-ignores-credit](bug-callback-ignores-credit.md): Requests piled up where their sender could not be held back.
-- [calls-to-a-halted-object-fill-the-heap](bug-calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
-- [caught-exception-in-a-constant](bug-caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
-- [chain-of-several-homes-is-forgotten-slowly](bug-chain-of-several-homes-is-forgotten-slowly.md): A chain of large values with several homes was forgotten at one value a commit.
-- [charset-without-a-name](bug-charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
-- [check-accepts-what-cannot-travel](bug-check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
-- [check-calls-a-constant-map](bug-check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
-- [checkpoint-copies-shared-records](bug-checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
-- [child-waits-only-on-cluster](bug-child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
-- [chunks-with-one-hash](bug-chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
-- [class-path-unlike-java](bug-class-path-unlike-java.md): A jar's Class-Path was followed otherwise than by Java.
-- [client-misses-the-leader-of-a-large-cluster](bug-client-misses-the-leader-of-a-large-cluster.md): `status` said at random that a large cluster had no leader.
-- [client-prints-a-trace-as-it-closes](bug-client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
-- [closed-voter-floods-its-log](bug-closed-voter-floods-its-log.md): A restored voter that stayed closed flooded its log.
-- [cluster-runs-unchecked-program](bug-cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
-- [commit-too-large-for-the-log](bug-commit-too-large-for-the-log.md): A commit that was too large for the log.
-- [constructors-escape-static-state](bug-constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
-- [copy-keeps-the-seat-of-a-pair](bug-copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
-- [counted-loops-are-never-paused](bug-counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
-- [csv-misreads-silently](bug-csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
-- [currency-symbol-race](bug-currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
-- [cyclic-deep-to-string-fails-the-run](bug-cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
-- [damaged-index-goes-unreported](bug-damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
-- [dashboard-and-client-give-stale-answers](bug-dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
-- [dashboard-calls-unconfirmed-results-saved](bug-dashboard-calls-unconfirmed-results-saved.md): The dashboard listed unconfirmed results with no mark.
-- [dashboard-shows-another-runs-receipt](bug-dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
-- [data-folders-readable-by-all](bug-data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
-- [dead-arrays-fill-the-heap](bug-dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
-- [dead-childrens-state-fills-the-heap](bug-dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
-- [deep-operand-stack-fails-on-a-cluster](bug-deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
-- [deep-overload-evicts-a-healthy-node](bug-deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
-- [deep-value-report-differs](bug-deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
-- [default-method-opens-the-jdk](bug-default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
-- [detached-run-hides-what-threw](bug-detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
-- [dismissal-becomes-the-programs-exception](bug-dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
-- [disputed-result-holds-up-every-drain](bug-disputed-result-holds-up-every-drain.md): A result that no recovery could add held up every drain, and all collection, for good.
-- [drain-returns-with-one-copy](bug-drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
-- [drained-node-and-bad-disk-stop-saves](bug-drained-node-and-bad-disk-stop-saves.md): With one of three nodes drained, an unwritable disk stopped all saves in silence.
-- [draws-lag-behind-a-snapshot](bug-draws-lag-behind-a-snapshot.md): A seat that was taking in a snapshot could pass for one of another history.
-- [dropped-voter-cannot-stand-in](bug-dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
-- [empty-seat-never-votes](bug-empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
-- [failed-add-leaves-its-address](bug-failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
-- [failed-download-is-never-tried-again](bug-failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
-- [failed-initializer-disables-the-node](bug-failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
-- [failed-run-leaves-frames-on-the-worker](bug-failed-run-leaves-frames-on-the-worker.md): A run that failed while it was being suspended left its frames on the worker.
-- [failed-run-shown-as-finished](bug-failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
-- [failed-submit-runs-later](bug-failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
-- [false-stall-runs-a-sound-run-out-of-memory](bug-false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
-- [forgotten-run-saves-into-the-next](bug-forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
-- [forwarded-calls-to-a-halted-object-fill-the-heap](bug-forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
-- [forwarded-futures-stall-checkpoint](bug-forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
-- [founder-that-missed-the-start-counts-as-lost](bug-founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
-- [full-disk-cannot-join-a-later-era](bug-full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
-- [full-disk-starves-repair](bug-full-disk-starves-repair.md): One full disk starved the repair of the others.
-- [full-disk-keeps-a-node-down](bug-full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
-- [full-heap-ends-a-timer](bug-full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
-- [full-heap-taken-for-a-lost-checkpoint](bug-full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
-- [full-out-folder-destroys-saved-results](bug-full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
-- [gathered-ring-is-spread-again](bug-gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
-- [grown-cluster-unreachable-without-founder](bug-grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
-- [growth-is-noted-too-late](bug-growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
-- [handler-guard-names-a-hidden-class](bug-handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
-- [hashmap-subclass-gains-callbacks](bug-hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
-- [hashmap-subclass-sequenced-views](bug-hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
-- [healthy-nodes-quit-at-start](bug-healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
-- [huge-string-breaks-a-paged-checkpoint](bug-huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
-- [hung-blob-syncs-go-unseen](bug-hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
-- [input-names-follow-the-locale](bug-input-names-follow-the-locale.md): The client's locale changed the names of input files.
-- [interrupt-leaves-half-a-result](bug-interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
-- [jdk-singletons-copied](bug-jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
-- [jit-clones-without-the-fields](bug-jit-clones-without-the-fields.md): A clone had garbage in its fields.
-- [jit-compresses-the-sign-bit-wrongly](bug-jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
-- [jit-folds-a-range-test-wrongly](bug-jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
-- [jit-joins-the-wrong-strings](bug-jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
-- [jit-loses-a-store-beside-an-allocation](bug-jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.
-- [jit-loses-stores-beside-an-empty-text](bug-jit-loses-stores-beside-an-empty-text.md): A loop lost its stores beside an empty array of the JDK's.
-- [jit-reads-a-copy-wrongly](bug-jit-reads-a-copy-wrongly.md): A fresh copy of an array showed a later store.
-- [jit-reads-an-array-after-it-has-changed](bug-jit-reads-an-array-after-it-has-changed.md): A hash, a comparison or a copy of an array saw a later store.
-- [jit-restores-a-copy-wrongly](bug-jit-restores-a-copy-wrongly.md): A copy of an array took on a later change of its original.
-- [jit-rotates-by-the-wrong-distance](bug-jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
-- [jit-takes-the-wrong-rare-branch](bug-jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
-- [kept-children-go-one-level-a-commit](bug-kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
-- [lagging-voter-refuses-new-seats](bug-lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
-- [lagging-voter-surveys-old-seats](bug-lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
-- [large-task-holds-its-shard](bug-large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
-- [large-value-before-the-first-view](bug-large-value-before-the-first-view.md): A large value that came before a host's first view threw.
-- [large-value-never-arrives](bug-large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
-- [last-result-of-a-restored-run-is-left-out](bug-last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed (open in part).
-- [last-seed-runs-nothing](bug-last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
-- [latecomer-is-fenced-but-never-joins](bug-latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
-- [later-era-disk-stops-a-restored-cluster](bug-later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
-- [leader-whose-log-blocks-stays](bug-leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
-- [leader-whose-syncs-hang-stays](bug-leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
-- [lease-from-before-the-first-mark-is-dropped](bug-lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
-- [lease-opens-a-seat-of-another-history](bug-lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
-- [library-declares-an-absent-type](bug-library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
-- [lone-founder-rolled-back-simulated](bug-lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
-- [lone-founder-second-history](bug-lone-founder-second-history.md): A founder's old disk began a second history.
-- [lone-voter-waits-for-a-removed-partner](bug-lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
-- [long-call-stops-all-saves-after-a-kill](bug-long-call-stops-all-saves-after-a-kill.md): One object in a long call stopped all of a run's saves after any kill.
-- [long-delay-keeps-the-cluster-unsettled](bug-long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
-- [long-delay-outlasts-the-clients-patience](bug-long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
-- [longest-log-on-a-leaving-seat](bug-longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
-- [longest-log-on-an-incoming-seat](bug-longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
-- [loopback-id-told-to-any-listener](bug-loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
-- [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
-- [lost-seat-counts-until-replaced](bug-lost-seat-counts-until-replaced.md): A lost seat counts as missing until it has been replaced.
-- [manifest-forges-the-verdict](bug-manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
-- [manifest-hashes-other-input](bug-manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
-- [manifest-into-a-pipe-hangs](bug-manifest-into-a-pipe-hangs.md): `--manifest /dev/stdout` into a pipe never returned.
-- [manifest-to-redirected-stdout-garbled](bug-manifest-to-redirected-stdout-garbled.md): `--manifest /dev/stdout > file` left a damaged manifest.
-- [many-halts-starve-the-leader](bug-many-halts-starve-the-leader.md): Many halted objects kept each leader out of memory.
-- [members-resolved-unlike-the-jvm](bug-members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
-- [method-named-like-a-resume-copy](bug-method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
-- [move-drops-work-done-ahead](bug-move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
-- [moved-founder-never-joins](bug-moved-founder-never-joins.md): A founder that moved had a seat, and never joined.
-- [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
-- [moved-voter-leaves-a-ghost-seat](bug-moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
-- [multi-release-library-runs-old-code](bug-multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
-- [name-server-outage-stops-a-node-for-good](bug-name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
-- [names-of-deep-children-fill-the-heap](bug-names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
-- [nested-futures-resend-history](bug-nested-futures-resend-history.md): A chain of futures was sent whole with every message.
-- [new-folder-taken-for-an-old-one](bug-new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
-- [new-folders-vanish-in-a-power-cut](bug-new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
-- [new-index-is-taken-for-lost](bug-new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
-- [node-cut-from-its-judges-is-suspected](bug-node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
-- [node-cut-from-the-leader-cannot-join](bug-node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
-- [oasis-accepts-broken-tables](bug-oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
-- [oasis-ignores-zipped-settings](bug-oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
-- [oasis-pays-layers-many-times](bug-oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
-- [oasis-takes-amounts-for-ratios](bug-oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
-- [oasis-without-a-programme-pays-nothing](bug-oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
-- [old-disk-loses-its-lease](bug-old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
-- [old-disk-revives-an-old-group](bug-old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
-- [old-group-serves-after-a-recovery-elsewhere](bug-old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
-- [old-machines-of-a-moved-pair-serve-again](bug-old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
-- [old-majority-overrules-a-sound-disk](bug-old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
-- [one-bad-folder-stops-results-data](bug-one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
-- [one-bad-node-stops-cluster-up](bug-one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
-- [one-dead-one-restarted-stops-cluster](bug-one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
-- [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
-- [one-machine-holds-a-majority-of-seats](bug-one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
-- [one-of-two-voters-cannot-move](bug-one-of-two-voters-cannot-move.md): One of two voters could not move.
-- [one-shard-takes-all-the-room](bug-one-shard-takes-all-the-room.md): A run with a full backlog ran one slice of one shard in each epoch.
-- [one-slow-node-blinds-the-detector](bug-one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
-- [ordinals-repeat-every-pattern](bug-ordinals-repeat-every-pattern.md): A restored shard sent all of a publisher's patterns with each result.
-- [original-disk-turned-away-by-its-backup](bug-original-disk-turned-away-by-its-backup.md): A disk was turned away by its own backup.
-- [out-inside-input-fails-verify](bug-out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
-- [outage-of-other-nodes-fails-the-run](bug-outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
-- [overload-keeps-restarting-seats](bug-overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
-- [oversized-entry-hangs-the-run](bug-oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
-- [own-code-taken-for-a-library](bug-own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
-- [pair-with-a-broken-link-waits](bug-pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
-- [pause-ends-a-healthy-run](bug-pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
-- [pauses-leave-long-timeouts](bug-pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
-- [power-cut-while-founding](bug-power-cut-while-founding.md): A power cut just after the first election left no leader for good.
-- [queued-arrays-fill-the-heap](bug-queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
-- [rare-count-depends-on-one-deal](bug-rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
-- [recover-after-a-restore-races-the-halt](bug-recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
-- [recover-counts-a-corrupt-copy-as-found](bug-recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
-- [recover-deletes-traces](bug-recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
-- [recover-ends-a-group-that-is-slow-to-elect](bug-recover-ends-a-group-that-is-slow-to-elect.md): A recovery ended a sound group that was slow to elect.
-- [recover-hides-its-report-on-a-read-only-folder](bug-recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
-- [recover-in-a-clients-folder-founds-again](bug-recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
-- [recover-in-a-copy-with-a-node-folder-founds-again](bug-recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.
-- [recover-leaves-out-nodes-that-change-era](bug-recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
-- [recover-leaves-out-the-node-that-halted-the-group](bug-recover-leaves-out-the-node-that-halted-the-group.md): A recovery did not ask the running node for which the group had halted.
-- [recover-of-another-build-founds-a-second-group](bug-recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
-- [recover-on-a-new-build-deletes-results](bug-recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
-- [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
-- [recover-takes-over-the-submitted-file](bug-recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
-- [recovery-adds-results-to-a-cancelled-run](bug-recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
-- [recovery-ends-a-run-whose-results-are-gone](bug-recovery-ends-a-run-whose-results-are-gone.md): A recovery ends a restored run that would have computed its lost results again.
-- [recovery-forgets-a-damaged-seat](bug-recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
-- [recovery-shows-a-finished-run-as-failed](bug-recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
-- [reference-deep-recursion-with-a-wait](bug-reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
-- [reference-rewalks-forwarded-futures](bug-reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
-- [reference-runs-deleted-default](bug-reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
-- [refused-submission-blocks-a-run](bug-refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
-- [remove-after-a-restore-retires-an-unseen-disk](bug-remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
-- [remove-before-the-recovery-retires-an-unseen-disk](bug-remove-before-the-recovery-retires-an-unseen-disk.md): Between a restore and its recovery, `remove` retired the only disk with a saved run.
-- [remove-during-submit-loses-accepted-run](bug-remove-during-submit-loses-accepted-run.md): A run was accepted after `remove` had taken its program.
-- [remove-gives-away-the-quorum](bug-remove-gives-away-the-quorum.md): Removing a live voter, while another was dead, stopped the cluster.
-- [remove-of-a-stopped-disk-forgets-its-runs](bug-remove-of-a-stopped-disk-forgets-its-runs.md): After a change of leader, `remove` retired a stopped disk with the only copies of a forgotten run.
-- [remove-outruns-repair-of-a-returned-disk](bug-remove-outruns-repair-of-a-returned-disk.md): `remove` retired a returned disk before its results were copied.
-- [remove-takes-a-last-second-result](bug-remove-takes-a-last-second-result.md): `remove` retired the only disk with a result that was saved just before the voters failed.
-- [remove-takes-the-last-copy-of-a-forgotten-run](bug-remove-takes-the-last-copy-of-a-forgotten-run.md): `remove` retired the only disk that held a forgotten run.
-- [remove-takes-the-last-live-founder](bug-remove-takes-the-last-live-founder.md): `cluster remove` took the last founder that was up.
-- [remove-trusts-a-rotten-copy](bug-remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
-- [removed-node-keeps-its-seat](bug-removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
-- [repair-runs-a-node-out-of-memory](bug-repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
-- [renumbered-run-is-called-lost](bug-renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
-- [repair-slows-with-the-results](bug-repair-slows-with-the-results.md): Repair takes a time that grows with the square of the number of results.
-- [repair-stops-on-a-large-disk](bug-repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
-- [repeated-recovery-loses-sight-of-nodes](bug-repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
-- [replay-disagrees-unnoticed](bug-replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
-- [replay-hoards-its-results](bug-replay-hoards-its-results.md): A replay kept all its results in memory.
-- [replay-loses-childs-credit](bug-replay-loses-childs-credit.md): A replayed parent had no credit for its child.
-- [replay-misleads-other-shards](bug-replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
-- [replay-saves-a-renamed-result](bug-replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
-- [report-differs-without-line-numbers](bug-report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
-- [request-over-frame-limit-hangs](bug-request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
-- [restore-changes-decoded-text](bug-restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
-- [restore-copies-shared-value](bug-restore-copies-shared-value.md): A restore copied a shared value for each holder.
-- [restored-objects-look-at-every-borrowed-value](bug-restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
-- [result-name-escapes-out](bug-result-name-escapes-out.md): A result's name could make the client write outside `--out`.
-- [results-data-exits-0-for-a-failed-run](bug-results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
-- [results-data-needs-the-key](bug-results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
-- [results-lost-through-interim](bug-results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
-- [results-out-waits-a-minute-for-each-result](bug-results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
-- [returning-disk-halts-a-recovered-cluster](bug-returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
-- [rewrites-break-generic-signatures](bug-rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
-- [rewrites-differ-from-java-unlisted](bug-rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
-- [run-keep-reuses-a-forgotten-number](bug-run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
-- [run-keep-then-recover-in-a-copy-founds-again](bug-run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
-- [saved-after-its-copies-are-gone](bug-saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
-- [saved-on-one-disk-while-founding](bug-saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
-- [second-check-fells-leader-after-leader](bug-second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
-- [second-download-takes-another-runs-result](bug-second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
-- [second-recovery-gives-numbers-again](bug-second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
-- [second-recovery-renumbers-a-restored-run](bug-second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
-- [second-restore-lets-a-disk-halt-the-cluster](bug-second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
-- [sending-foreach-differs-from-java](bug-sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
-- [shards-settle-slowly-after-a-fault](bug-shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
-- [shared-range-caches-its-size](bug-shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
-- [short-outage-restarts-the-whole-run](bug-short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
-- [slow-link-never-gets-results](bug-slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
-- [slow-submission-is-collected](bug-slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
-- [small-shared-parts-are-copied](bug-small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
-- [spawn-rules-skipped](bug-spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
-- [stack-overflow-pins-the-worker](bug-stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
-- [stale-answers-beside-a-disk-that-knows-better](bug-stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
-- [stall-unbounds-every-queue](bug-stall-unbounds-every-queue.md): One deep queue loosened every other for good.
-- [stall-waits-for-a-quiet-run](bug-stall-waits-for-a-quiet-run.md): A stall of flow control lasted for as long as any other object worked.
-- [status-drops-queued-requests](bug-status-drops-queued-requests.md): `idem status` could delete queued requests.
-- [status-fails-without-the-receipt](bug-status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
-- [steady-delay-stops-the-cluster](bug-steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
-- [strangers-use-up-the-descriptors](bug-strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
-- [stream-ignores-credit](bug-stream-ignores-credit.md): Requests from a stream were never held back.
-- [stream-of-large-values-is-never-forgotten](bug-stream-of-large-values-is-never-forgotten.md): A stream or history of large values was forgotten at one value a commit.
-- [submitted-file-is-not-synced](bug-submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
-- [substitute-skips-an-override](bug-substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
-- [successor-and-founder-evict-each-other](bug-successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
-- [surplus-copies-are-never-dropped](bug-surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stays when that is back.
-- [task-cell-never-forgotten](bug-task-cell-never-forgotten.md): A restored task's future was never forgotten.
-- [task-results-fill-the-heap](bug-task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
-- [tasks-have-no-flow-control](bug-tasks-have-no-flow-control.md): Waiting tasks were not bounded.
-- [tasks-pile-up-behind-an-endless-one](bug-tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
-- [trap-in-an-initializer-is-silent](bug-trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
-- [two-confirmed-hashes-hold-up-every-drain](bug-two-confirmed-hashes-hold-up-every-drain.md): Two confirmed hashes for one name held up every drain, and all collection, for good.
-- [two-machines-go-back-whole](bug-two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
-- [two-nodes-one-empty-disk-never-returns](bug-two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.
-- [two-old-disks-lose-saved-run](bug-two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
-- [two-old-disks-of-a-regrown-cluster](bug-two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
-- [two-old-founders-of-a-grown-cluster](bug-two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
-- [two-ups-lose-the-nodes](bug-two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
-- [unknown-object-is-no-bad-usage](bug-unknown-object-is-no-bad-usage.md): `status --object` exited with 1 for a name that the run does not have.
-- [unlike-jdk-objects-are-the-same](bug-unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
-- [unread-digest-empties-the-ledger](bug-unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.
-- [unread-failure-is-done](bug-unread-failure-is-done.md): A request that threw into a future that nobody read was never reported.
-- [unread-input-must-fit-the-heap](bug-unread-input-must-fit-the-heap.md): An input file that the program never read had to fit in the heap.
-- [unreadable-copy-counts-as-sound](bug-unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
-- [unreadable-index-lets-results-be-collected](bug-unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.
-- [unreadable-input-link-dropped](bug-unreadable-input-link-dropped.md): An input that was a broken link was left out.
-- [unwritable-disk-shown-as-ok](bug-unwritable-disk-shown-as-ok.md): A node that could store nothing was shown as `ok`.
-- [unwritten-output-is-done](bug-unwritten-output-is-done.md): A command that could not write its answer exited with 0.
-- [up-fails-after-a-remove-from-a-copy](bug-up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
-- [up-in-a-clients-folder-founds-again](bug-up-in-a-clients-folder-founds-again.md): `cluster up` on a client's copy of the folder began a second history.
-- [up-kills-a-drained-node](bug-up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
-- [up-starts-a-removed-node](bug-up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
-- [up-then-recover-in-a-copy-founds-again](bug-up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
-- [valid-jar-called-damaged](bug-valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
-- [vanished-folder-begins-a-history](bug-vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
-- [verify-cant-check-a-stopped-run](bug-verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
-- [verify-fills-the-heap-with-late-allocation](bug-verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run started too much work if that took its memory late, or too little.
-- [verify-gives-up-10-s-after-a-hog](bug-verify-gives-up-10-s-after-a-hog.md): `verify` of a stopped run gave up ten seconds after any object ran out of memory.
-- [verify-hangs-on-a-stall-beside-work](bug-verify-hangs-on-a-stall-beside-work.md): `verify` of a stopped run never ended if a queue was full beside an endless object.
-- [verify-ignores-the-programs-name](bug-verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
-- [verify-of-a-stopped-run-fills-the-heap](bug-verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
-- [verify-starves-behind-endless-objects](bug-verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
-- [waiting-client-skips-results-after-a-restore](bug-waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
-- [warm-up-ends-before-it-begins](bug-warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
-- [withdrawn-pins-stall-a-run](bug-withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
+Each bug has a page in [a folder of its own](bugs/README.md).
+- [costs-of-the-fixes](costs-of-the-fixes.md): what the fixes up to 0.1.0 cost in speed and availability, and each change of format or protocol.

@@ -57,7 +57,7 @@ Every byte was right, and the worst runs are in the table.
 At `8e634fe2`, `bench/run transpose --nodes 4 --heap 2300m` gave the right bytes in 156 s, on a busy machine.
 
 With the first fixes, one program did get slower, by about 14%. It has 64 objects with large maps, which share tables by futures, and is the one that showed
-[a bug of moves](bug-moved-object-waits-for-a-dropped-array.md). On three nodes, 100 rounds took 37.6, 45.8 and 40.8 s before, and 46.2, 46.6 and 46.9 s at `9eab601`.
+[a bug of moves](bugs/moved-object-waits-for-a-dropped-array.md). On three nodes, 100 rounds took 37.6, 45.8 and 40.8 s before, and 46.2, 46.6 and 46.9 s at `9eab601`.
 Other programs, faults and separate machines were not timed.
 
 These do more work than before:
@@ -68,9 +68,9 @@ These do more work than before:
 - A client syncs each result that it writes. A drain reads what the leaving disk holds on the other holders, and a recovery reads every result twice.
 - The leader checks each new program again in a process of its own, which delays a submission by a second or two, and by ten or more with a large library.
 - Counted loops poll once in 262,144 turns. Where queues are deep, commits come more often, and large checkpoints take turns.
-- After a move or a recovery, [no shard saves a new result](bug-replay-misleads-other-shards.md) until every replay has caught up. Faults that come faster than that stop all results meanwhile. This was not timed.
+- After a move or a recovery, [no shard saves a new result](bugs/replay-misleads-other-shards.md) until every replay has caught up. Faults that come faster than that stop all results meanwhile. This was not timed.
 - Commits come more often where children hold much, or runs share a node. A very deep queue takes more stalls to be allowed.
-- Tasks whose results have been sent on [go at the pace of the commits](bug-task-results-fill-the-heap.md) while the backlog is full. A node repairs [large results one at a time](bug-repair-runs-a-node-out-of-memory.md).
+- Tasks whose results have been sent on [go at the pace of the commits](bugs/task-results-fill-the-heap.md) while the backlog is full. A node repairs [large results one at a time](bugs/repair-runs-a-node-out-of-memory.md).
 
 ## Availability
 - A disk whose write of a blob is over 5 s late takes its node out of the cluster until the write ends.
@@ -88,11 +88,11 @@ These do more work than before:
 - A voter whose syncs or control thread hang for 5 s is out of the cluster until they end.
 - A run whose checkpoint is on absent machines waits for them for 210 s, or for as long as it has run, where it waited 30 s.
 - A drain or a removal waits while it would leave too few copies, or while a live disk knows something that the cluster has forgotten.
-- Disks that are three quarters full [take no third copy](bug-a-pause-fills-the-disks-for-good.md) in place of an absent node's until that is removed or replaced.
+- Disks that are three quarters full [take no third copy](bugs/a-pause-fills-the-disks-for-good.md) in place of an absent node's until that is removed or replaced.
 - While a node drains, results wait for two of the live machines that stay.
 - In a cluster that has been recovered, removing a node that has not run since, or that stopped soon after it started, needs `--lost`.
-- When a delay begins, seats [wait some seconds longer](bug-overload-keeps-restarting-seats.md) before they lengthen their timeouts.
-- A node keeps [an idle connection that it accepted](bug-long-delay-keeps-the-cluster-unsettled.md) for a minute, unless the other end closes it.
+- When a delay begins, seats [wait some seconds longer](bugs/overload-keeps-restarting-seats.md) before they lengthen their timeouts.
+- A node keeps [an idle connection that it accepted](bugs/long-delay-keeps-the-cluster-unsettled.md) for a minute, unless the other end closes it.
 - `submit` and `run` wait through an outage, and so wait for good if the cluster is gone.
 - A cluster without TLS can't be reached through a tunnel.
 

@@ -93,7 +93,7 @@ To see that the sweep can fail, fixes were taken out. Without the sync of a new 
 ledger. Without `Newcomer`, `TornTail` and `Promises`, 3 of 18 power cuts while one node became two left no leader.
 
 **Reads** were added later, with a last stage in which every node restarts: 741 more trials. Of the first 62 that ran, one found
-[a voter with an empty ledger](bug-unread-digest-empties-the-ledger.md). With that fixed, 193 of the 302 that strike a lone node, or every node as all restart, ran on four cores
+[a voter with an empty ledger](bugs/unread-digest-empties-the-ledger.md). With that fixed, 193 of the 302 that strike a lone node, or every node as all restart, ran on four cores
 before the time was up, and all survived.
 
 On `1293f960` it had about 5,700 trials. Of those, about 2,600 ran, in an order that is drawn from their names. Nine were not reached, and all the others survived.

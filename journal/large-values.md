@@ -10,7 +10,7 @@ We wrote two such programs. In `scenarios`, 1,000 objects with 40 MB in all each
 [The latest figures](../docs/performance.md#other-shapes-of-program) are three runs each of 100 days and 12 rounds, on the quiet VM. At worst, `scenarios` takes 0.66 of the
 plain loop's time, and `transpose` 1.4 times it, with heaps of 4 GiB. The reference takes 2.1 and 5.9 times the plain loop's CPU, where the aim was 3.
 
-**In 2,300 MiB, `transpose` did not finish,** until [a later fix](bug-queued-arrays-fill-the-heap.md). The single run below was too kind. None of three runs of 12 rounds finished on the quiet VM. On the shared one, the run failed with "ran a node out of
+**In 2,300 MiB, `transpose` did not finish,** until [a later fix](bugs/queued-arrays-fill-the-heap.md). The single run below was too kind. None of three runs of 12 rounds finished on the quiet VM. On the shared one, the run failed with "ran a node out of
 memory" after two results, at 12 rounds and at 5, and a build from just after the run below also stopped early at 12. After a full collection, each node had 1.6 to 1.7 GB alive
 while a checkpoint was under way, and `node/MemoryGuard` fails a run at three quarters of the heap. By reasoning, that is the state, two rounds of logs, a round in the inboxes, and the images of
 those. Only logs count towards the backlog. It would need queues and images to count too, and a node whose shards take their snapshots a few at a time when memory is short.

@@ -5,24 +5,24 @@ An independent review of `1aa4a72` listed what it had seen once, or only suspect
 ## Fixed
 | lead | where |
 | --- | --- |
-| A lack of memory while a shard is queued or a view adopted; a dismissed shard that starts a fused slice or changes the relay's wants; an outbox of 2^31 words; a failure with a null type | [With the dismissals](bug-dismissal-becomes-the-programs-exception.md) |
-| A lack of memory between a flag and its task | [Timers](bug-full-heap-ends-a-timer.md), with two more neighbours |
-| A failed fetch taken for a lost checkpoint | [Here](bug-full-heap-taken-for-a-lost-checkpoint.md) |
-| A class of the JDK whose initializer ran out of heap or stack | [Here](bug-failed-initializer-disables-the-node.md) |
+| A lack of memory while a shard is queued or a view adopted; a dismissed shard that starts a fused slice or changes the relay's wants; an outbox of 2^31 words; a failure with a null type | [With the dismissals](bugs/dismissal-becomes-the-programs-exception.md) |
+| A lack of memory between a flag and its task | [Timers](bugs/full-heap-ends-a-timer.md), with two more neighbours |
+| A failed fetch taken for a lost checkpoint | [Here](bugs/full-heap-taken-for-a-lost-checkpoint.md) |
+| A class of the JDK whose initializer ran out of heap or stack | [Here](bugs/failed-initializer-disables-the-node.md) |
 | A shard's number from a host, inside the state machine | `Course.isCurrent` checks its range. |
 | A false end after a rollback that skips no epoch | `Coordinator` forgets the census of an epoch that was not committed. |
-| A large value before the first view | [Here](bug-large-value-before-the-first-view.md) |
-| Chains of forwarded futures | [In a checkpoint](bug-forwarded-futures-stall-checkpoint.md), and [in the reference](bug-reference-rewalks-forwarded-futures.md) |
-| A task's second cell; tasks without flow control; slack that never falls | [Here](bug-task-cell-never-forgotten.md), [here](bug-tasks-have-no-flow-control.md) and [here](bug-stall-unbounds-every-queue.md) |
-| A block of a gibibyte; a failure's text that is too long for the log | [Here](bug-huge-string-breaks-a-paged-checkpoint.md), and [here](bug-oversized-entry-hangs-the-run.md) |
-| Answers that were not plain Java's; values that can't travel; absent types | [Here](bug-rewrites-differ-from-java-unlisted.md), [here](bug-check-accepts-what-cannot-travel.md) and [here](bug-library-declares-an-absent-type.md) |
-| The Hijrah calendar's tables | [Here](bug-currency-symbol-race.md) |
-| The order of a class path; tables that `oasis` ignored; a pipe among the inputs | [Here](bug-class-path-unlike-java.md), [here](bug-oasis-takes-amounts-for-ratios.md) and [here](bug-unreadable-input-link-dropped.md) |
-| An input file that was read whole to be hashed | [Here](bug-unread-input-must-fit-the-heap.md) |
+| A large value before the first view | [Here](bugs/large-value-before-the-first-view.md) |
+| Chains of forwarded futures | [In a checkpoint](bugs/forwarded-futures-stall-checkpoint.md), and [in the reference](bugs/reference-rewalks-forwarded-futures.md) |
+| A task's second cell; tasks without flow control; slack that never falls | [Here](bugs/task-cell-never-forgotten.md), [here](bugs/tasks-have-no-flow-control.md) and [here](bugs/stall-unbounds-every-queue.md) |
+| A block of a gibibyte; a failure's text that is too long for the log | [Here](bugs/huge-string-breaks-a-paged-checkpoint.md), and [here](bugs/oversized-entry-hangs-the-run.md) |
+| Answers that were not plain Java's; values that can't travel; absent types | [Here](bugs/rewrites-differ-from-java-unlisted.md), [here](bugs/check-accepts-what-cannot-travel.md) and [here](bugs/library-declares-an-absent-type.md) |
+| The Hijrah calendar's tables | [Here](bugs/currency-symbol-race.md) |
+| The order of a class path; tables that `oasis` ignored; a pipe among the inputs | [Here](bugs/class-path-unlike-java.md), [here](bugs/oasis-takes-amounts-for-ratios.md) and [here](bugs/unreadable-input-link-dropped.md) |
+| An input file that was read whole to be hashed | [Here](bugs/unread-input-must-fit-the-heap.md) |
 | An uncommitted end that outranks a committed one | `RunListing` prefers a confirmed end with as many results. |
 
 ## Proved
-A tester's later lead: [a stall was undone only in a quiet run](bug-stall-waits-for-a-quiet-run.md), which could also keep a replay with less credit from catching up. Both are fixed.
+A tester's later lead: [a stall was undone only in a quiet run](bugs/stall-waits-for-a-quiet-run.md), which could also keep a replay with less credit from catching up. Both are fixed.
 
 ## Dismissed
 - **A deadlock of class initializers in a restore.** [None was found](class-initializers-in-a-restore.md).
@@ -43,4 +43,4 @@ A tester's later lead: [a stall was undone only in a quiet run](bug-stall-waits-
 ## Limits, by reading
 None of these was staged again. Each would end in an error or cost time, and give no wrong answer: a shard's checkpoint holds at most 2 GiB of new bytes;
 a call of the JDK that never returns keeps its thread; and a checkpoint's age shows as 0 while no node with shards answers.
-One more, that a chain of 50,000 children needs gigabytes for their names, was [staged and fixed](bug-names-of-deep-children-fill-the-heap.md).
+One more, that a chain of 50,000 children needs gigabytes for their names, was [staged and fixed](bugs/names-of-deep-children-fill-the-heap.md).

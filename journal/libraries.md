@@ -40,4 +40,4 @@ single runs took from 1.0 to 1.6 s. So a cost of 2% is not ruled out. Twelve of 
 with another locale, compiler and identity hashes, and gave the reference's bytes and receipts.
 
 **Weaknesses.** A library that caught `Throwable` could turn a trap into a fallback, and so give one answer that was not plain
-Java's, until [no handler saw one](bug-trap-in-an-initializer-is-silent.md). A library with a cache that is not in the table is refused, with no way for its user to vouch for it.
+Java's, until [no handler saw one](bugs/trap-in-an-initializer-is-silent.md). A library with a cache that is not in the table is refused, with no way for its user to vouch for it.

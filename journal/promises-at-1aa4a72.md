@@ -1,7 +1,7 @@
 # The promises at 1aa4a72
 
-An independent tester, who had written none of Idem, ran [the checker](../checker/README.md) against commit `1aa4a72`, unchanged, with seed 1.
-Every node was a process of its own. Rows D29 to D37 and U10 of [the list](../checker/PROMISES.md) were added for this check.
+An independent tester, who had written none of Idem, ran [the checker](../testing/promises/README.md) against commit `1aa4a72`, unchanged, with seed 1.
+Every node was a process of its own. Rows D29 to D37 and U10 of [the list](../testing/promises/PROMISES.md) were added for this check.
 
 **9 rows were broken, 31 held, and 29 were not checked.** 14 audits ran to their end, with 101 runs, 4,351 saved results,
 884 commands and 121 faults. The checker noticed all twelve mistakes that were planted in one record.

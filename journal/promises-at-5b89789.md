@@ -1,6 +1,6 @@
 # The promises at 5b89789
 
-An independent tester ran [the checker](../checker/README.md) against `5b89789`, unchanged, with every node a process of its own.
+An independent tester ran [the checker](../testing/promises/README.md) against `5b89789`, unchanged, with every node a process of its own.
 
 **No result was wrong or lost.** U4 and D7 are broken by the open bug `a-majority-waits-for-one-dead-voter`. U1 and D11 missed a limit of time
 on 56 overloaded nodes, where the known `overload-keeps-restarting-seats` also left a cluster with no fault at all without an answer for about three minutes.

@@ -1,7 +1,7 @@
 # The promises at 91697b2
 
 An independent tester, who had written none of Idem, repeated [the first check](promises-at-1aa4a72.md) on commit `91697b2`, unchanged, with seed 1.
-Every node was a process of its own, and [the list](../checker/PROMISES.md) was the same.
+Every node was a process of its own, and [the list](../testing/promises/PROMISES.md) was the same.
 
 **4 rows were broken, 42 held, and 23 were not checked. No record shows a wrong or lost result.** 25 audits ran to their end, with 276 runs, 10,518 saved results,
 2,407 commands and 282 faults. All nine rows that broke at `1aa4a72` held in the audits that broke them then, though D7 broke in two new ones. The checker noticed all twelve mistakes that were planted in one record.
@@ -62,13 +62,13 @@ Five audits were repeated on `9eab601`, which has further fixes to recovery. The
 
 | What the record shows | Rows | The bug |
 | --- | --- | --- |
-| Five voters are killed, and four come back with their own disks. No `status` is answered for 100 s, until the fifth starts. | U4, D7 | a-majority-waits-for-one-dead-voter. It is new: `1aa4a72` passes the same audit. It is the cost of [a fix for lost data](bug-two-old-disks-lose-saved-run.md). |
-| One of three voters is silent, and 10 s later another restarts. No `status` is answered for 100 s, until the first is back. | U4, D7, L4 | The same. It is what [an earlier fix](bug-one-dead-one-restarted-stops-cluster.md) left. With a dead node that refuses connections, the cluster carries on. |
+| Five voters are killed, and four come back with their own disks. No `status` is answered for 100 s, until the fifth starts. | U4, D7 | a-majority-waits-for-one-dead-voter. It is new: `1aa4a72` passes the same audit. It is the cost of [a fix for lost data](bugs/two-old-disks-lose-saved-run.md). |
+| One of three voters is silent, and 10 s later another restarts. No `status` is answered for 100 s, until the first is back. | U4, D7, L4 | The same. It is what [an earlier fix](bugs/one-dead-one-restarted-stops-cluster.md) left. With a dead node that refuses connections, the cluster carries on. |
 | After most voters are lost and the rest are recovered, a run that was running has failed, and keeps its results. | L6 | A documented limit. |
 
 ## The verdicts
 
-*Held* means that these records don't show it broken. The README's [known issues](../README.md#known-issues) break several such rows, by cases that were not staged here.
+*Held* means that these records don't show it broken. The README's [known issues](../docs/known-issues.md) break several such rows, by cases that were not staged here.
 A limit (L) counts as broken if it was met.
 
 | Row | Verdict | Audits that tested it | Broken in | Note |

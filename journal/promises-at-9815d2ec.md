@@ -1,6 +1,6 @@
 # The promises, checked at commit 9815d2ec
 
-Checked against [the frozen list](../checker/PROMISES.md), by someone who did not write the code. Every node was its own process, on 7 cores of one machine.
+Checked against [the frozen list](../testing/promises/PROMISES.md), by someone who did not write the code. Every node was its own process, on 7 cores of one machine.
 
 **51 audits** (seeds 90701 to 90753, 2 to 56 nodes), **645 faults, 4,599 commands, 463 runs, 12,504 saved results.** 408 runs finished and 38 were cancelled.
 17 failed, all as they should: 5 halt by design, 9 take too much memory or stack, 1 had its program destroyed, and 2 were ended by a recovery.
@@ -27,8 +27,8 @@ Checked against [the frozen list](../checker/PROMISES.md), by someone who did no
 three voters. That is outside the promises ("a node must keep its address"): the message says what to do, and swapping them back mends it. The README's other known issues were not run.
 
 ## Verdicts
-*Held* means for these jobs and faults only. Bugs that were found at this commit by other means are not counted here. Those broke P1 and D25 ([five faults of the JIT](bug-jit-reads-an-array-after-it-has-changed.md)),
-U1 and D5 ([repair](bug-repair-runs-a-node-out-of-memory.md)), D9 and D20 ([a full disk](bug-full-disk-starves-repair.md)), and D4 (a recovery of a large run).
+*Held* means for these jobs and faults only. Bugs that were found at this commit by other means are not counted here. Those broke P1 and D25 ([five faults of the JIT](bugs/jit-reads-an-array-after-it-has-changed.md)),
+U1 and D5 ([repair](bugs/repair-runs-a-node-out-of-memory.md)), D9 and D20 ([a full disk](bugs/full-disk-starves-repair.md)), and D4 (a recovery of a large run).
 
 | Row | Verdict | Evidence |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The promises at b16509c
 
-An independent tester ran [the checker](../checker/README.md) against `b16509c`, unchanged, with every node a process of its own.
+An independent tester ran [the checker](../testing/promises/README.md) against `b16509c`, unchanged, with every node a process of its own.
 The checker had one change: each node now has a `/dev/shm` of its own, so that a power cut or a reboot takes its memo, and a kill does not.
 
 **No result was wrong or lost, and no new bug was found.** U4 and D7 are still broken by the open bug `a-majority-waits-for-one-dead-voter`, when all

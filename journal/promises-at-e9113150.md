@@ -1,6 +1,6 @@
 # The promises, checked at commits e0c27aba and e9113150
 
-Checked against [the frozen list](../checker/PROMISES.md), by someone who did not write the code. Every node was its own process, on 13 to 23 cores of one machine.
+Checked against [the frozen list](../testing/promises/PROMISES.md), by someone who did not write the code. Every node was its own process, on 13 to 23 cores of one machine.
 The second commit changes how a lease is kept, the JIT's options and the verifier, so the check was repeated on it.
 
 | Commit | Audits | Seeds | Faults | Commands | Runs | Finished | Cancelled | Failed | Saved results |

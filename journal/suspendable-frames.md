@@ -37,7 +37,7 @@ A poll in that vectorised loop took it from 150 ns to 5,500 ns or more. So count
 The first rule allowed only `i < n; i++` and its mirror, since `i <= n` never ends when `n` is the largest int. That
 left `for (i = 0; i <= last; i++)`, which is common, 33 times slower than plain (4,881 against 147 ns). Now such a loop
 passes its bound through a test that polls only when the counter could wrap, and it runs in 135 ns against 112. The
-price is that a loop whose counter does wrap can be cancelled but not pre-empted. Since then, [every counted loop polls in a few of its turns](bug-counted-loops-are-never-paused.md) instead.
+price is that a loop whose counter does wrap can be cancelled but not pre-empted. Since then, [every counted loop polls in a few of its turns](bugs/counted-loops-are-never-paused.md) instead.
 
 Fuel counts polls, not time. A loop around a long counted loop therefore asks the yield test seldom.
 

@@ -4,10 +4,10 @@ Each of the 124 bugs of the independent review came with a script that shows it.
 
 | script | what it said |
 | --- | --- |
-| [one-large-object-takes-node-after-node](bug-one-large-object-takes-node-after-node.md) | The bug showed, in one trial of six. It is a known issue again. |
-| [moved-object-waits-for-a-dropped-array](bug-moved-object-waits-for-a-dropped-array.md) | It could not tell, since its time ran out. |
-| [lost-leaders-log-renumbers-runs](bug-lost-leaders-log-renumbers-runs.md) | It can no longer set its scene. |
-| [recover-skips-a-run-in-the-backup](bug-recover-skips-a-run-in-the-backup.md) | Nor can this one. |
-| [failed-submit-runs-later](bug-failed-submit-runs-later.md) | It could not tell, since every submission was accepted. With fewer scripts beside it, on a slightly earlier commit, it saw the right behaviour. |
+| [one-large-object-takes-node-after-node](bugs/one-large-object-takes-node-after-node.md) | The bug showed, in one trial of six. It is a known issue again. |
+| [moved-object-waits-for-a-dropped-array](bugs/moved-object-waits-for-a-dropped-array.md) | It could not tell, since its time ran out. |
+| [lost-leaders-log-renumbers-runs](bugs/lost-leaders-log-renumbers-runs.md) | It can no longer set its scene. |
+| [recover-skips-a-run-in-the-backup](bugs/recover-skips-a-run-in-the-backup.md) | Nor can this one. |
+| [failed-submit-runs-later](bugs/failed-submit-runs-later.md) | It could not tell, since every submission was accepted. With fewer scripts beside it, on a slightly earlier commit, it saw the right behaviour. |
 
 The entries of the second to fourth say how changed copies of their scripts fared. The review's generator of random programs ran 910 fresh schedules in six modes before the last few fixes, and none failed.

@@ -5,16 +5,16 @@ At `1aa4a72` an independent review listed the tests that had been loosened after
 ## Loosened
 | test | now |
 | --- | --- |
-| `RandomFaults`, a disk from when its node voted alone | [Restored](bug-lone-founder-rolled-back-simulated.md). |
+| `RandomFaults`, a disk from when its node voted alone | [Restored](bugs/lone-founder-rolled-back-simulated.md). |
 | `RandomFaults`, a spoilt disk beside an empty log | It had been restored already. |
 | `LocalRecovery` | It judges every move of a recovery again. Any earlier long cut or suspicion still excused a machine, and now only one in the last 10 s does (`LocalRecoveryTest`). 5,400 fresh schedules passed with that. **Left:** an entry that only sets a node aside looks like any other placement, and is not judged. |
-| `HealthTest`, elections under overload, and the deleted case of `VoterTest` | Those two assertions still pass whenever the voters are overloaded. What they excuse is [an open bug](bug-overload-keeps-restarting-seats.md), with a test of its own. |
-| `TasksTest` | Its scripts run with shortcuts too. Two cases then fail on time, which is [an open bug](bug-move-drops-work-done-ahead.md). |
+| `HealthTest`, elections under overload, and the deleted case of `VoterTest` | Those two assertions still pass whenever the voters are overloaded. What they excuse is [an open bug](bugs/overload-keeps-restarting-seats.md), with a test of its own. |
+| `TasksTest` | Its scripts run with shortcuts too. Two cases then fail on time, which is [an open bug](bugs/move-drops-work-done-ahead.md). |
 | `Script`, which takes no shortcuts | Left. Random schedules take them, and so do the scripts of gathering, turns and tasks. |
 | `LongMethodTest` and the watchdog | Left. The watchdog can't see a long loop advance, so about one schedule of `fanout` in 300 with [wider faults](ten-thousand-schedules.md) fails though it would end. docs/testing.md no longer claims that the message says so. |
 | `RareSchedulesTest`, further seeds | Left. Every schedule is still held to every promise. |
 | `TraceTest`, `RebalancerTest` and `StewardTest` | Left. They are about time, or about a mechanism that has gone. |
-| `OutOfMemoryTest.itWaitsForNodesThatAreOnlyDown` | The case that it missed is [fixed, and has tests](bug-outage-of-other-nodes-fails-the-run.md). |
+| `OutOfMemoryTest.itWaitsForNodesThatAreOnlyDown` | The case that it missed is [fixed, and has tests](bugs/outage-of-other-nodes-fails-the-run.md). |
 | The standard cut on VMs | Left, and not run. |
 
 ## Left out by the generators
@@ -27,7 +27,7 @@ At `1aa4a72` an independent review listed the tests that had been loosened after
 | The limit on an entry | `ModelReplica` has it. |
 | Paging, eager workers and eager interims together | Left. The review's 9,267 schedules held. |
 | Memory, threads, disks that fill or rot, faults of the client | `Mishaps` ends the heap or the stack in a slice. The rest is tested only on real nodes. |
-| The audit waits until the cluster is whole | It still does. [The checker](../checker/README.md) has overlapping faults. |
+| The audit waits until the cluster is whole | It still does. [The checker](../testing/promises/README.md) has overlapping faults. |
 
 ## Off by default
 All still are: `StandardFaultsTest` on 600 nodes, the thrashing case of `MemoryGuardTest`, the frozen file system of `HungDiskTest`, the whole of `SweepTest`, and those that need a browser, mounts or PiWind. None was run for this list.
@@ -37,13 +37,13 @@ A simulated test is exact at one commit, but any change of timing deals its sche
 
 | test | now |
 | --- | --- |
-| `StandardFaultsTest`, the pipelined job | [It passes for 11 of 24 seeds](bug-shards-settle-slowly-after-a-fault.md). |
+| `StandardFaultsTest`, the pipelined job | [It passes for 11 of 24 seeds](bugs/shards-settle-slowly-after-a-fault.md). |
 | `StandardFaultsTest`, the packets of health | Left. Its seed has 9.6 a second, and the limit is 10. |
-| `HealthTest`, a quarter of the links | [One cause is fixed](bug-a-fault-gathers-the-run.md). |
-| `HealthTest`, a node that has lost its judges | [Fixed](bug-node-cut-from-its-judges-is-suspected.md). |
-| The counts of rare faults | [Two are now met by aimed faults](bug-rare-count-depends-on-one-deal.md). The others are left. |
+| `HealthTest`, a quarter of the links | [One cause is fixed](bugs/a-fault-gathers-the-run.md). |
+| `HealthTest`, a node that has lost its judges | [Fixed](bugs/node-cut-from-its-judges-is-suspected.md). |
+| The counts of rare faults | [Two are now met by aimed faults](bugs/rare-count-depends-on-one-deal.md). The others are left. |
 | `OutageTest` | Three cases failed in their setup, when no checkpoint happened to be apart from the voters. They now wait for a commit that has one. |
 | `LongMethodTest.soDoesAWholeNode`, `OldBugsTest`, `PlantedBugsTest` | Left. |
-| The audit with seed 517004 | [A likely cause is known](bug-gathered-ring-is-spread-again.md), and open. |
-| `SweepTest` | It tries three times to reach a step, and counts apart those that it did not reach. A power cut while founding is [fixed](bug-power-cut-while-founding.md). |
+| The audit with seed 517004 | [A likely cause is known](bugs/gathered-ring-is-spread-again.md), and open. |
+| `SweepTest` | It tries three times to reach a step, and counts apart those that it did not reach. A power cut while founding is [fixed](bugs/power-cut-while-founding.md). |
 | The sleeps of `MembershipTest` and `RoutingTest`, the limits on real time of `RebalancerTest`, `HungDiskTest` and `InProcessCluster`, `MemoryGuardTest`'s greedy run, and `FreePorts` between two builds | Left. They depend on the machine, by reading. |

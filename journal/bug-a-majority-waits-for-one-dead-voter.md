@@ -1,31 +1,0 @@
-# A majority with sound disks waited for one dead voter
-
-**This is fixed for restarts of up to 15 s.** It is open after a reboot or a longer stop, where no fix is possible.
-
-**Found by** a tester of the promises.
-
-**How it showed.** Five voters were killed, and four were started again. There was no answer until the fifth was back, where `1aa4a72` had answered. It was the same with three, of which one restarted soon after another fell silent.
-
-**Cause.** It is the price of [another fix](bug-two-old-disks-lose-saved-run.md). Restarted voters can't tell that their disks are not old.
-
-**A first fix was undone.** A node noted what each seat had promised in its machine's memory, which no restore of a disk takes back, and a restarted seat took its floor from there
-when its survey lacked answers. But the silent voter may have been *recovered* without the others, and testers of the control group showed it twice:
-
-- `memo-revives-a-recovered-group`: two voters that had been down reopened the old group, denied a run that the recovered one had saved, and saved another that was then forgotten.
-- `paused-voter-and-a-memo-revive-the-old-group`: the same with one of them only paused, after the rule had been narrowed to need a voter that never stopped.
-
-The same testers found that [the mark of growth](bug-two-old-disks-of-a-regrown-cluster.md) in that memo outlived a second founding, and kept the new group closed (`memo-outlives-a-second-founding`). An empty disk that joins behind it now drops it.
-
-**Fix.** The promises are now a `Lease`, which only a process that starts within 15 s takes over. A recovery begins no era until each missing node has answered, or has been silent for 16 s (`Absentees`).
-So a voter that was stopped when the recovery began has no lease by the time that the new group serves anybody. One that restarts within its lease is like one that was paused, and a recovery never could
-fence a majority that runs out of its reach. That limit now includes such voters, and must in any fix: they hold what they would if there had been no recovery, and there they are to go on.
-
-In the model, with recoveries that miss nodes which are down, paused or cut off, a lease that does not lapse revives the old group in three steps. One that lapses did not, in 2.5 million random states.
-
-**No fix is possible for the rest.** After a reboot, [docs/failures.md](../docs/failures.md#not-covered) gives the two pasts. For a longer stop, let a recovery take a time T without the missing nodes. Voters that were down for longer than T
-hold the same bytes whether or not it took place, and the recovered node may be silent. So a lease can be no longer than the quickest recovery, and whatever it is, some stop outlasts it.
-
-**Test.** `MemoTest`, on Ratis, has majorities of three and five that restart, the two wrong answers, and voters that come and go during a recovery. `OpenGroupBugsTest` has the same waits, of which two were expected to fail before,
-and two that are now. `GroupSchedulesTest.inTheEndABareMajorityMayRestart` has random pasts. `MemoTest.norDoesOneOfThemBesideAnotherThatWasCutOff` stands for a recovery by the time that it takes, so it now waits that long.
-
-**Cost.** A recovery that makes a new group takes about 8 s longer. Each confirmed call between seats rewrites a small file in memory, which was not measured. No data folder changes.

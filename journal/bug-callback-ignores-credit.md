@@ -1,23 +1,0 @@
-# Requests piled up where their sender could not be held back
-
-**Partly fixed.** Requests that don't compress are still open, as `callback-ignores-credit`.
-
-**Found by** an independent review, as a neighbour of [requests from a stream](bug-stream-ignores-credit.md).
-
-**How it showed.** A constructor, `nextSender`, or a callback of the JDK's that is not rewritten as a loop filled the heap with what it sent.
-
-**Cause.** Such code can't be suspended, so its outbox grew as one array, by copying. Afterwards all of it left at once, whatever the credit: it was copied into the log, the
-receiver's queue, and the images of both.
-
-**Fix.** Once a sender is a thousandth of the heap past its credit in one step, and at least 128 KiB, its further words go to a `Spool`. That packs them by column and deflates them, a page of 128 KiB at a time, across all its full outboxes.
-When its code has stopped, the object sends one page after another, and waits for credit in between. It runs nothing else until the last has left, so nothing overtakes them, and stalls and the
-end are found as for any sender. It does so even if it has halted. A checkpoint stores each page once. No more of the JDK is rewritten.
-
-**Still open.** Random numbers take their full size, and as much again while their first image is stored. Only a disk could bound that, and this was not built.
-A file of the node's own would not do: no log is trimmed until the sender has a checkpoint, which must hold the pages. They would have to be layers that are stored
-without passing through an image, and fetched only when they are due. But a checkpoint has a few layers, which are all built, and all fetched, in memory.
-
-**Test.** `OpenMemoryBugsTest.whatCannotBeHeldBackIsKeptCompactly` has a case for each of eleven places, and the two older cases now pass as they were. `soIsNoise` is expected to fail.
-`FlowControlTest` runs such senders under random faults, with merges, futures, children, a receiver that never serves, and a halt.
-
-**Cost.** Such floods are deflated and inflated, also where they would have fitted. Checkpoints have a new field for each object.

@@ -1,17 +1,0 @@
-# Small parts of a shared value count as each holder's own
-
-**This bug is open.** It is what is left of [a checkpoint's copies of a shared list](bug-checkpoint-copies-shared-records.md).
-
-**Found by** reading, while that was fixed.
-
-**How it showed.** Sixty objects each put the 10,000 small records of a shared list into a list of their own. Those lists take 3 MiB, and the node takes many times that. No result is wrong.
-
-**Cause.** Only a part of 64 words or more is known to be shared. A smaller one that an object refers to directly is numbered, stored and restored as that object's own.
-
-**Ways that were considered,** only on paper.
-
-- To know every small part takes a weak reference and two entries for each, which is about eight times a small record, in every program that reads a list. A paged holder would still keep a slot and an entry for each.
-- To write it as a place in the part around it keeps that whole part alive. An object that keeps one record of each day's value would then keep every day's value.
-- A mark in its identity hash could be taken for a hash that the JVM chose, and two objects would then share something that they may change.
-
-**Test.** A case of `SharedValuesTest`, which is expected to fail.

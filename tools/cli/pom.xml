@@ -1,0 +1,48 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>0.1.0</version><relativePath>../..</relativePath></parent>
+  <artifactId>idem-cli</artifactId>
+  <description>The idem command.</description>
+
+  <dependencies>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId></dependency>
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
+  </dependencies>
+
+  <properties>
+    <!-- Receives every jar that the launcher needs, so it can be copied to a machine without Maven. Deployment scripts know this path. -->
+    <idem.lib>${project.basedir}/../../cli/target/lib</idem.lib>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration><outputDirectory>${idem.lib}</outputDirectory></configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals><goal>copy-dependencies</goal></goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${idem.lib}</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>

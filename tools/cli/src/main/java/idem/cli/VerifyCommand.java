@@ -1,0 +1,229 @@
+package idem.cli;
+
+import idem.cli.manifest.Account;
+import idem.cli.manifest.Divergence;
+import idem.cli.manifest.HashedInput;
+import idem.cli.manifest.Hashes;
+import idem.cli.manifest.Manifest;
+import idem.cli.manifest.Provenance;
+import idem.cli.report.Ending;
+import idem.cli.report.Json;
+import idem.cli.report.Table;
+import idem.cluster.store.Sha256;
+import idem.reference.Reference;
+import idem.reference.RunAbortedException;
+import idem.verifier.FolderInput;
+import idem.verifier.outcome.Outcome;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.WiredObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code idem verify}. */
+@Command(
+        name = "verify",
+        description = "Repeat a run on the reference, and say whether it is identical or where it first differs.",
+        footer = "Exits with 0 if the reference confirms the record, and with 1 if anything differs.")
+final class VerifyCommand extends Subcommand {
+    private static final int MOST_ATTEMPTS = 3;
+    private static final int PATIENCE_GROWTH = 8;
+
+    @Mixin
+    private ProgramOptions program = new ProgramOptions();
+
+    @Option(
+            names = {"--out", "--results"},
+            paramLabel = "DIR",
+            description = "The run's results, to be checked too. Nothing is written there.")
+    private @Nullable Path results;
+
+    @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
+    /**
+     * Catches a record from which results were withheld; there is no gain to measure. It is off since the true record
+     * of a stopped run looks the same. Turn it on whenever a whole run is expected. See
+     * journal/bugs/verify-cant-check-a-stopped-run.md.
+     */
+    @Option(names = "--complete", description = "Exit with 1 unless the record is of a run that went on to its end.")
+    private boolean mustBeComplete;
+
+    private final List<String> differences = new ArrayList<>();
+    private final Json verdict = new Json();
+
+    @Override
+    public Integer call() {
+        Manifest recorded = manifest.load(results);
+        // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
+        report(Hashes.differences("input file", recorded.provenance().inputs(), program.inputHashes(), "the input"));
+        if (results != null) {
+            report(Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
+        }
+        Candidate candidate = Candidate.of(program);
+        compare(recorded.provenance(), candidate.provenance());
+
+        Account account = recorded.account();
+        if (account == null) {
+            compareSaved(recorded.results(), candidate.program());
+        } else {
+            compareAll(recorded.results(), account, candidate.program());
+        }
+        json.print(
+                conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
+                verdict.put("differences", differences));
+        return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+
+    private void compareAll(Map<String, String> saved, Account account, CheckedProgram checked) {
+        Map<String, String> published = new TreeMap<>();
+        Outcome outcome = Reference.run(checked, (name, content) -> published.put(name, Sha256.of(content)));
+        outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
+        Account repeated = Account.of(outcome);
+        report(Hashes.differences("result", saved, published, "the reference's run"));
+        List<int[]> senders =
+                checked.objects().stream().map(WiredObject::senders).toList();
+        report(account.differencesFrom(repeated));
+        Divergence.first(account, repeated, senders).ifPresent(this::explain);
+        verdict.put("identical", differences.isEmpty()).put("complete", true).put("receipt", repeated.receipt());
+        Ending.withThrown(verdict, outcome.thrown());
+    }
+
+    /** Whatever stopped the run may stop the reference too, or keep it for ever, so it goes only as far as it must. */
+    private void compareSaved(Map<String, String> saved, CheckedProgram checked) {
+        if (saved.isEmpty()) {
+            report(List.of("the manifest has neither a receipt nor a result, so there is nothing to confirm"));
+        } else if (mustBeComplete) {
+            report(List.of("the manifest has no receipt, so results may be missing from it"));
+        } else {
+            report(Hashes.differences("result", saved, publish(saved, checked), "the reference's run"));
+        }
+        verdict.put("identical", false).put("complete", false);
+    }
+
+    /** Work that is only slow is taken for endless at first. If too much of it then runs at once, it is given longer. */
+    private Map<String, String> publish(Map<String, String> saved, CheckedProgram wired) {
+        CheckedProgram checked = wired;
+        Duration patience = Duration.ofSeconds(1);
+        for (int attempt = 1; ; attempt++) {
+            long startNs = System.nanoTime();
+            Optional<Map<String, String>> published = tryToPublish(saved, checked, patience, attempt == MOST_ATTEMPTS);
+            if (published.isPresent()) {
+                return published.get();
+            }
+            stderr().println("the reference ran out of memory; running it again, with fewer objects at once");
+            patience = patience.multipliedBy(PATIENCE_GROWTH).plusNanos(System.nanoTime() - startNs);
+            checked = program.check();
+        }
+    }
+
+    /** Returns nothing if another attempt may do better. */
+    private Optional<Map<String, String>> tryToPublish(
+            Map<String, String> saved, CheckedProgram checked, Duration patience, boolean isLast) {
+        Map<String, String> published = new ConcurrentHashMap<>();
+        IOException enough = new IOException("no more results are wanted");
+        Reference reference = new Reference(checked)
+                .despiteOtherObjects(
+                        patience,
+                        !isLast,
+                        setback -> Errors.warn(
+                                stderr(), "going on with the other objects, though " + setback.getMessage()));
+        try {
+            var _ = reference.run((name, content) -> {
+                if (saved.containsKey(name)) {
+                    published.put(name, Sha256.of(content));
+                }
+                if (published.size() == saved.size()) {
+                    throw enough;
+                }
+            });
+        } catch (RunAbortedException e) {
+            // After an error of the machine's, results that match the record confirm it, but others prove nothing.
+            if (!enough.equals(e.getCause()) && !published.equals(saved)) {
+                if (reference.isBetterRepeated()) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        }
+        return Optional.of(published);
+    }
+
+    private void compare(Provenance recorded, Provenance given) {
+        boolean renamed = !recorded.name().equals(given.name());
+        boolean example = given.jarSha256().equals(Sha256.of(new byte[0]));
+        if (!recorded.jarSha256().equals(given.jarSha256())) {
+            report(List.of("the program " + given.name() + " is not the " + recorded.name() + " in the manifest"
+                    + (recorded.codeSha256().equals(given.codeSha256()) ? ", although its classes are the same" : "")));
+        } else if (!recorded.codeSha256().equals(given.codeSha256())) {
+            report(List.of("the classes of " + given.name() + " are not those of the " + recorded.name()
+                    + " in the manifest: it is another example, or a library or the version of Idem has changed"));
+        } else if (renamed && example) {
+            report(List.of("the program " + given.name() + " is not the " + recorded.name() + " in the manifest"));
+        } else if (renamed) {
+            stderr().println(Table.printable("note: the manifest calls the program " + recorded.name()));
+        }
+        if (!recorded.jdk().equals(given.jdk())) {
+            stderr().println(Table.printable(
+                    "note: the run used JDK " + recorded.jdk() + ", and this is " + given.jdk()));
+        }
+    }
+
+    /** Runs the reference once more, now that it is known which object's requests are worth a look. */
+    private void explain(Divergence divergence) {
+        stderr().println("running the reference again, to trace " + Table.printable(divergence.object()));
+        new Reference(program.check())
+                .tracing(divergence.id(), divergence::observe)
+                .run((_, _) -> {});
+        report(divergence.describe());
+        verdict.put("object", divergence.object())
+                .put("first_request", divergence.firstRequest())
+                .put("last_request", divergence.lastRequest());
+    }
+
+    private List<String> conclusion(Manifest recorded) {
+        Account account = recorded.account();
+        if (!differences.isEmpty()) {
+            return List.of("different: the reference does not confirm this record of " + program.name());
+        }
+        String checked = "the program, the input and "
+                + (results == null ? "the hashes of the results" : "the results in " + results);
+        if (account == null) {
+            return List.of("incomplete: the run had not finished, so only the "
+                    + recorded.results().size() + " that it had saved were compared; the reference confirms "
+                    + checked);
+        }
+        return List.of(
+                "identical: " + checked + ", and every object's history"
+                        + (account.troubles().isEmpty() ? "" : "; the program fails in the same way"),
+                "receipt " + account.receipt());
+    }
+
+    /** The lines quote a manifest, whose author must not be able to make them look like a verdict. */
+    private void report(List<String> lines) {
+        lines.stream().map(Table::printable).forEach(stdout()::println);
+        differences.addAll(lines);
+    }
+
+    private static Map<String, String> hashesIn(Path folder) {
+        if (!Files.isDirectory(folder)) {
+            throw CommandException.badUsage(folder + " is not a folder; give --out the run's results, or leave it out");
+        }
+        return new HashedInput(new FolderInput(folder)).hashes();
+    }
+}
