@@ -1,253 +1,249 @@
 package idem.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CoderResult;
-import java.util.Arrays;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A cursor over the rows of a CSV file that starts with a header line.
+ * A table in a CSV file, which is UTF-8 and has a header.
  *
- * {@snippet :
- * Csv rows = Csv.open(wiring.input(), "books.csv");
- * while (rows.next()) {
- *     double share = rows.unsigned("share", 1);
- * }
- * }
- *
- * <p>The file is UTF-8 and its lines end in LF or CRLF. A field may be in double quotes, within one line. Whatever else
- * could be misread, such as a short row or a number with a space in it, throws {@link InvalidInputException} with the
- * file and the line.
+ * <p>Fields are separated by commas, semicolons, tabs or bars, and may be in double quotes. Rows that have nothing but
+ * spaces and separators are passed over, and so is a title above a header whose columns were named to {@link #open}.
+ * Whatever could be misread, such as a short row or a number that has two readings, throws {@link
+ * InvalidInputException} with the file and the line.
  */
-public final class Csv {
-    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-    private static final int MAX_QUOTED_CHARS = 40;
+public final class Csv extends Table {
+    private static final byte NOT_SAMPLED = 0;
 
-    private final String file;
-    private final byte[] bytes;
-    private final String[] columns;
+    /** From here on, a spreadsheet saves a whole number with an exponent, and only its first digits. */
+    private static final BigDecimal SHORTENED_BY_SPREADSHEETS = new BigDecimal("1e11");
 
-    /** Field i of the current row runs from bounds[2 * i] up to bounds[2 * i + 1], inside its quotes if it has any. */
-    private int[] bounds = new int[16];
+    private static final BigDecimal EXACT_IN_A_DOUBLE = BigDecimal.valueOf(1L << 53);
 
-    private int position;
-    private int line;
+    private final CsvHeader header;
+    private final CsvScanner rows;
+    private final int width;
+    private final boolean commaSeparated;
+    private byte decimalMark;
+    private long row;
 
-    private Csv(String file, byte[] bytes) {
-        this.file = file;
-        this.bytes = bytes;
-        requireUtf8();
-        int markLength = BYTE_ORDER_MARK.length;
-        if (Arrays.equals(bytes, 0, Math.min(markLength, bytes.length), BYTE_ORDER_MARK, 0, markLength)) {
-            position = markLength;
-        }
-        if (position == bytes.length) {
-            throw new InvalidInputException(file, 1, "the header line is missing");
-        }
-        columns = new String[split()];
-        // Interned, so that looking a column up by a literal name compares no characters.
-        Arrays.setAll(columns, field -> text(field).intern());
-        if (Arrays.stream(columns).distinct().count() < columns.length) {
-            throw invalid("the header repeats a column");
-        }
+    private Csv(InputFile file, CsvHeader header, CsvScanner rows, byte decimalMark, long firstRow) {
+        super(file, header.columns());
+        this.header = header;
+        this.rows = rows;
+        this.width = header.columns().size();
+        this.commaSeparated = header.separator() == ',';
+        this.decimalMark = decimalMark;
+        this.row = firstRow - 1;
     }
 
     /**
-     * Opens {@code file} or, if there is none, the same name with {@code .gz} added. The cursor is before the first row.
+     * Opens {@linkplain Input#file a file of the input} as CSV, whatever its name. The cursor is before the first row.
      *
-     * @param header if any names are given, the columns that the file must have, in order
+     * @param columns those that the file must have, in any order
      */
-    public static Csv open(Input input, String file, String... header) {
-        String zipped = file + ".gz";
-        Csv csv = !input.files().contains(file) && input.files().contains(zipped)
-                ? new Csv(zipped, Gzip.unzip(zipped, input.bytes(zipped)))
-                : new Csv(file, input.bytes(file));
-        if (header.length > 0 && !Arrays.equals(header, csv.columns)) {
-            throw csv.invalid("the header must be " + String.join(",", header));
+    public static Csv open(Input input, String file, String... columns) {
+        return whole(input.file(file), columns);
+    }
+
+    static Csv whole(InputFile file, String... columns) {
+        CsvHeader header = CsvHeader.find(file, columns);
+        Csv csv = new Csv(file, header, allRows(file, header), NOT_SAMPLED, 0);
+        Set<String> seen = new HashSet<>();
+        for (String column : header.columns()) {
+            if (!column.isEmpty() && !seen.add(column)) {
+                throw csv.invalidHeader("repeats a column, " + quoted(column));
+            }
         }
+        List.of(columns).forEach(csv::field);
         return csv;
     }
 
-    /** {@return the names in the header, in order} */
-    public List<String> columns() {
-        return List.of(columns);
+    static Csv part(InputFile file, CsvSplit split) {
+        CsvScanner rows = split.header().scanner(file, split.start(), split.end(), split.linesBefore());
+        return new Csv(file, split.header(), rows, split.decimalMark(), split.firstRow());
     }
 
-    /** {@return how many rows are still to come, for sizing arrays} */
-    public int remainingRows() {
-        int rows = position < bytes.length ? 1 : 0;
-        for (int i = position; i < bytes.length - 1; i++) {
-            rows += bytes[i] == '\n' ? 1 : 0;
+    /** Only a pass from the start can tell a line's end from a line break within quotes. */
+    List<Split> cut(long bytes) {
+        List<Split> splits = new ArrayList<>();
+        for (long firstRow = 0; ; firstRow += splits.getLast().rows()) {
+            long start = rows.position();
+            long linesBefore = rows.linesPassed();
+            long count = 0;
+            while (rows.position() - start < bytes && rows.skip()) {
+                count++;
+            }
+            if (count == 0) {
+                return splits;
+            }
+            splits.add(new CsvSplit(
+                    file.size(), header, decimalMark(), start, rows.position(), linesBefore, firstRow, count));
         }
-        return rows;
     }
 
-    /** {@return true after moving to the next row, or false if there is none} */
+    @Override
     public boolean next() {
-        if (position >= bytes.length) {
+        if (!rows.next()) {
             return false;
         }
-        int fields = split();
-        if (fields != columns.length) {
-            throw invalid("expected " + columns.length + " fields, found " + fields);
+        row++;
+        if (rows.fields() != width) {
+            throw wrongWidth();
         }
         return true;
     }
 
-    /** {@return the current row's line in the file, where the header's is 1} */
+    @Override
+    public long row() {
+        return row;
+    }
+
+    /** {@return the line of the file, counted from 1, on which the current row begins} */
     public int line() {
-        return line;
+        return Math.toIntExact(rows.line());
     }
 
-    /** {@return a field of the current row, as written} */
-    public String text(String column) {
-        return text(field(column));
+    @Override
+    public InvalidInputException invalid(String problem) {
+        return new InvalidInputException(file.name(), rows.line(), problem);
     }
 
-    /** {@return a field that is a whole number of up to 64 bits} */
-    public long longInteger(String column) {
-        int field = field(column);
-        try {
-            return Numerals.whole(bytes, bounds[2 * field], bounds[2 * field + 1]);
-        } catch (NumberFormatException e) {
-            throw mustBe(column, "a whole number of at most 64 bits");
+    @Override
+    InvalidInputException invalidHeader(String problem) {
+        return new InvalidInputException(file.name(), header.line(), "the header " + problem);
+    }
+
+    @Override
+    Table fork() {
+        return new Csv(file, header, rows.fork(), decimalMark, row + 1);
+    }
+
+    @Override
+    long countRemaining() {
+        long count = 0;
+        for (CsvScanner rest = rows.fork(); rest.skip(); ) {
+            count++;
         }
+        return count;
     }
 
-    /** {@return a field that is a whole number from {@code min} to {@code max}, both included} */
-    public int integer(String column, int min, int max) {
-        long value = longInteger(column);
-        if (value < min || value > max) {
-            throw mustBe(column, min == max ? Integer.toString(min) : "from " + min + " to " + max);
+    @Override
+    boolean isEmptyAt(int field) {
+        return !isPrintable(field) && textAt(field).isBlank();
+    }
+
+    @Override
+    String textAt(int field) {
+        return rows.text(field);
+    }
+
+    @Override
+    boolean hasPlusAt(int field) {
+        return isPrintable(field)
+                ? rows.window()[rows.start(field)] == '+'
+                : textAt(field).strip().startsWith("+");
+    }
+
+    @Override
+    long longAt(int field, String column) {
+        long value = Numerals.whole(rows.window(), rows.start(field), rows.end(field));
+        return value != Numerals.NOT_PLAIN ? value : styledLong(field, column);
+    }
+
+    @Override
+    double numberAt(int field, String column) {
+        byte mark = commaSeparated ? NumberStyle.POINT : decimalMark();
+        double value = Numerals.decimal(rows.window(), rows.start(field), rows.end(field), mark);
+        if (Double.isNaN(value)) {
+            value = Double.parseDouble(plainNumber(field, column, "a finite decimal number"));
         }
-        return (int) value;
-    }
-
-    /** {@return a field that is a decimal, perhaps with a sign and an exponent, as the nearest {@code double}} */
-    public double number(String column) {
-        int field = field(column);
-        double value = Numerals.decimal(bytes, bounds[2 * field], bounds[2 * field + 1]);
         if (!Double.isFinite(value)) {
             throw mustBe(column, "a finite decimal number");
         }
         return value;
     }
 
-    /** {@return a {@linkplain #number number} that has no sign and, once rounded, is at most {@code max}} */
-    public double unsigned(String column, double max) {
-        double value = number(column);
-        if (value > max || Numerals.isSign(bytes[bounds[2 * field(column)]])) {
-            throw mustBe(column, "from 0 to " + max + ", with no sign");
+    @Override
+    BigDecimal decimalAt(int field, String column) {
+        return new BigDecimal(plainNumber(field, column, "a decimal number"));
+    }
+
+    /** Reads a whole number such as 1.0, 1e3 or "1,000", unless it may have lost digits or mean another. */
+    private long styledLong(int field, String column) {
+        String rule = "a whole number of at most 64 bits";
+        String plain = plainNumber(field, column, rule);
+        BigDecimal value = new BigDecimal(plain);
+        long whole;
+        try {
+            whole = value.longValueExact();
+        } catch (ArithmeticException _) {
+            throw mustBe(column, rule);
         }
-        return value;
-    }
-
-    /** {@return an exception, to be thrown, that refuses the current line} */
-    public InvalidInputException invalid(String problem) {
-        return new InvalidInputException(file, line, problem);
-    }
-
-    /** {@return an exception, to be thrown, that says what a field must be and what it is} */
-    public InvalidInputException mustBe(String column, String rule) {
-        String found = text(column).replaceAll("\\p{Cntrl}", "?");
-        if (found.length() > MAX_QUOTED_CHARS) {
-            found = found.substring(0, MAX_QUOTED_CHARS) + "...";
+        if ((value.scale() < 0 && value.abs().compareTo(SHORTENED_BY_SPREADSHEETS) >= 0)
+                || (plain.contains(".") && value.abs().compareTo(EXACT_IN_A_DOUBLE) >= 0)) {
+            throw mustBe(column, "a whole number in plain digits, since this form may have lost its last ones");
+        } else if (plain.matches("[-+]?[1-9]\\d{0,2}\\.000") && decimalMark() == NumberStyle.UNKNOWN) {
+            throw ambiguous(field, column);
         }
-        return invalid(column + " must be " + rule + ", but is \"" + found + "\"");
+        return whole;
     }
 
-    @SuppressWarnings("ReferenceEquality") // The first loop is only a short cut for the second.
-    private int field(String column) {
-        for (int field = 0; field < columns.length; field++) {
-            if (columns[field] == column) {
-                return field;
-            }
+    /** {@return a field's number as Java writes it} Where commas separate the fields, a point is always a decimal point. */
+    private String plainNumber(int field, String column, String rule) {
+        String text = textAt(field);
+        Optional<String> withPoint = NumberStyle.plain(text, NumberStyle.POINT);
+        Optional<String> withComma = NumberStyle.plain(text, NumberStyle.COMMA);
+        if (withPoint.isEmpty() && withComma.isEmpty()) {
+            throw mustBe(column, rule);
+        } else if (withPoint.isPresent() && (withPoint.equals(withComma) || (commaSeparated && !text.contains(",")))) {
+            return withPoint.get();
+        } else if (commaSeparated && withPoint.isEmpty()) {
+            throw mustBe(column, rule + " with a decimal point, since commas separate the fields");
+        } else if (decimalMark() == NumberStyle.POINT) {
+            return withPoint.orElseThrow(() -> mustBe(column, rule + " with a decimal point, as in the first rows"));
+        } else if (decimalMark() == NumberStyle.COMMA && !commaSeparated) {
+            return withComma.orElseThrow(() -> mustBe(column, rule + " with a decimal comma, as in the first rows"));
+        } else if (withPoint.isPresent() && withComma.isPresent()) {
+            throw ambiguous(field, column);
         }
-        int field = Arrays.asList(columns).indexOf(column);
-        if (field < 0) {
-            throw new InvalidInputException(file, 1, "the header has no column " + column);
+        return withPoint.or(() -> withComma).orElseThrow();
+    }
+
+    private InvalidInputException ambiguous(int field, String column) {
+        return invalid(column + " is " + shownAt(field) + ", and nothing shows whether that has decimals or thousands;"
+                + " save the file without thousands separators, and with other than three decimals");
+    }
+
+    private InvalidInputException wrongWidth() {
+        String separator = Character.toString(header.separator());
+        String line = IntStream.range(0, rows.fields()).mapToObj(rows::text).collect(Collectors.joining(separator));
+        String advice = rows.fields() < width
+                ? ""
+                : row == 0 && width == 1
+                        ? "; remove any title above the header"
+                        : "; put quotes around a field that has the separator in it";
+        return invalid("expected " + width + " fields, found " + rows.fields() + " in " + quoted(line) + advice);
+    }
+
+    private byte decimalMark() {
+        if (decimalMark == NOT_SAMPLED) {
+            decimalMark = NumberStyle.markOf(allRows(file, header));
         }
-        return field;
+        return decimalMark;
     }
 
-    private String text(int field) {
-        int start = bounds[2 * field];
-        String text = new String(bytes, start, bounds[2 * field + 1] - start, UTF_8);
-        return start > 0 && bytes[start - 1] == '"' ? text.replace("\"\"", "\"") : text;
+    /** {@return whether a field begins with an ASCII character that can be seen} */
+    private boolean isPrintable(int field) {
+        return rows.start(field) < rows.end(field) && rows.window()[rows.start(field)] > ' ';
     }
 
-    /** Finds the fields of the next line, and returns how many there are. */
-    private int split() {
-        line++;
-        int at = position;
-        for (int field = 0; ; field++) {
-            if (2 * field == bounds.length) {
-                bounds = Arrays.copyOf(bounds, 2 * bounds.length);
-            }
-            boolean quoted = byteAt(at) == '"';
-            int start = quoted ? at + 1 : at;
-            int end = quoted ? closingQuote(start) : endOfBareField(start);
-            bounds[2 * field] = start;
-            bounds[2 * field + 1] = end;
-            at = quoted ? end + 1 : end;
-            if (byteAt(at) != ',') {
-                at += byteAt(at) == '\r' ? 1 : 0;
-                if (byteAt(at) != '\n') {
-                    throw invalid("field " + (field + 1) + " is followed by neither a comma nor the end of the line");
-                }
-                position = at + 1;
-                return field + 1;
-            }
-            at++;
-        }
-    }
-
-    private int endOfBareField(int start) {
-        for (int at = start; at < bytes.length; at++) {
-            byte b = bytes[at];
-            if (b <= ',' && (b == ',' || b == '\n' || b == '\r')) {
-                return at;
-            }
-        }
-        return bytes.length;
-    }
-
-    private int closingQuote(int start) {
-        for (int at = start; byteAt(at) != '\n'; at++) {
-            if (bytes[at] == '"') {
-                if (byteAt(at + 1) != '"') {
-                    return at;
-                }
-                at++;
-            }
-        }
-        throw invalid("a quote is not closed on this line");
-    }
-
-    /** The end of the file reads as the end of a line. */
-    private byte byteAt(int at) {
-        return at < bytes.length ? bytes[at] : (byte) '\n';
-    }
-
-    /** A string that is made from other bytes has one mark for each of them, so names that differ would become one. */
-    private void requireUtf8() {
-        CharsetDecoder decoder = UTF_8.newDecoder();
-        ByteBuffer rest = ByteBuffer.wrap(bytes);
-        CharBuffer decoded = CharBuffer.allocate(1 << 12);
-        CoderResult result;
-        do {
-            result = decoder.decode(rest, decoded.clear(), true);
-        } while (result.isOverflow());
-        if (result.isError()) {
-            long linesBefore = IntStream.range(0, rest.position())
-                    .filter(at -> bytes[at] == '\n')
-                    .count();
-            throw new InvalidInputException(file, linesBefore + 1, "this is not UTF-8; save the file in that encoding");
-        }
+    private static CsvScanner allRows(InputFile file, CsvHeader header) {
+        return header.scanner(file, header.end(), file.size(), header.lastLine());
     }
 }

@@ -1,9 +1,7 @@
 package idem.api;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -13,8 +11,9 @@ import java.util.zip.Inflater;
 //   1f 8b 08 | flags | 6 bytes | extra? | name? | comment? | header's CRC-16? | deflated data | CRC-32 | length
 /** Unpacks every byte of a gzip file. The JDK's stream takes a member whose header it can't read for the file's end. */
 final class Gzip {
-    private static final short MAGIC = (short) 0x8b1f;
-    private static final byte DEFLATE = 8;
+    /** The first three bytes: the format's mark, and the number of the deflate method. */
+    static final int MAGIC = 0x088b1f;
+
     private static final int HAS_HEADER_CRC = 2;
     private static final int HAS_EXTRA = 4;
     private static final int HAS_NAME = 8;
@@ -22,59 +21,97 @@ final class Gzip {
     private static final int RESERVED = 0xe0;
     private static final int TIME_AND_SYSTEM_BYTES = 6;
 
-    private final ByteBuffer zipped;
-    private final ByteArrayOutputStream content = new ByteArrayOutputStream();
-    private final byte[] piece = new byte[1 << 16];
+    private final InputFile zipped;
+    private final ByteBuffer window = ByteBuffer.allocate(1 << 16).limit(0);
+    private final CRC32 checksum = new CRC32();
+    private long windowEnd;
 
-    private Gzip(byte[] zipped) {
-        this.zipped = ByteBuffer.wrap(zipped).order(ByteOrder.LITTLE_ENDIAN);
+    private final HeldFile.Pieces content = new HeldFile.Pieces();
+    private byte[] piece = new byte[HeldFile.Pieces.PIECE_BYTES];
+    private long pieceStart;
+    private int filled;
+
+    private Gzip(InputFile zipped) {
+        this.zipped = zipped;
     }
 
-    static byte[] unzip(String file, byte[] zipped) {
+    static InputFile unpack(InputFile zipped) {
         Gzip gzip = new Gzip(zipped);
         try {
             do {
                 gzip.skipHeader();
                 gzip.inflate();
-            } while (gzip.zipped.hasRemaining());
-        } catch (DataFormatException | BufferUnderflowException _) {
-            throw new InvalidInputException(file, "this is not a whole gzip file");
+            } while (gzip.window.hasRemaining() || gzip.windowEnd < zipped.size());
+        } catch (DataFormatException _) {
+            throw new InvalidInputException(zipped.name(), "this is not a whole gzip file");
         }
-        return gzip.content.toByteArray();
+        gzip.content.add(gzip.pieceStart, Arrays.copyOf(gzip.piece, gzip.filled));
+        return gzip.content.toFile(zipped.name(), gzip.pieceStart + gzip.filled);
     }
 
     private void skipHeader() throws DataFormatException {
-        int start = zipped.position();
-        require(zipped.getShort() == MAGIC && zipped.get() == DEFLATE);
-        int flags = zipped.get();
+        checksum.reset();
+        require(number(3) == MAGIC);
+        int flags = number(1);
         require((flags & RESERVED) == 0);
-        zipped.get(piece, 0, TIME_AND_SYSTEM_BYTES);
+        skip(TIME_AND_SYSTEM_BYTES);
         if ((flags & HAS_EXTRA) != 0) {
-            zipped.get(piece, 0, Short.toUnsignedInt(zipped.getShort()));
+            skip(number(2));
         }
         for (int texts = Integer.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
-            texts -= zipped.get() == 0 ? 1 : 0;
+            texts -= number(1) == 0 ? 1 : 0;
         }
         if ((flags & HAS_HEADER_CRC) != 0) {
-            CRC32 checksum = new CRC32();
-            checksum.update(zipped.slice(start, zipped.position() - start));
-            require(zipped.getShort() == (short) checksum.getValue());
+            require((checksum.getValue() & 0xffff) == number(2));
         }
     }
 
     private void inflate() throws DataFormatException {
-        CRC32 checksum = new CRC32();
+        checksum.reset();
         try (Inflater inflater = new Inflater(true)) {
-            inflater.setInput(zipped);
             while (!inflater.finished()) {
-                require(zipped.hasRemaining());
-                int length = inflater.inflate(piece);
-                checksum.update(piece, 0, length);
-                content.write(piece, 0, length);
+                inflater.setInput(unread());
+                int length = inflater.inflate(piece, filled, piece.length - filled);
+                checksum.update(piece, filled, length);
+                filled += length;
+                if (filled == piece.length) {
+                    content.add(pieceStart, piece);
+                    pieceStart += filled;
+                    piece = new byte[filled];
+                    filled = 0;
+                }
             }
-            require(zipped.getInt() == (int) checksum.getValue());
-            require(zipped.getInt() == (int) inflater.getBytesWritten());
+            require((int) checksum.getValue() == number(4));
+            require((int) inflater.getBytesWritten() == number(4));
         }
+    }
+
+    private void skip(int bytes) throws DataFormatException {
+        for (int skipped = 0; skipped < bytes; skipped++) {
+            number(1);
+        }
+    }
+
+    /** Reads a number, and adds its bytes to the checksum, which is the header's until the data begins. */
+    private int number(int bytes) throws DataFormatException {
+        int value = 0;
+        for (int at = 0; at < bytes; at++) {
+            int b = Byte.toUnsignedInt(unread().get());
+            checksum.update(b);
+            value |= b << (Byte.SIZE * at);
+        }
+        return value;
+    }
+
+    private ByteBuffer unread() throws DataFormatException {
+        if (!window.hasRemaining()) {
+            int length = (int) Math.min(window.capacity(), zipped.size() - windowEnd);
+            require(length > 0);
+            zipped.read(windowEnd, window.array(), 0, length);
+            windowEnd += length;
+            window.clear().limit(length);
+        }
+        return window;
     }
 
     private static void require(boolean sound) throws DataFormatException {

@@ -4,16 +4,21 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +43,7 @@ class CsvTest {
     }
 
     private static Csv at(String field) {
-        Csv rows = open("x,y\n" + field + ",\n");
+        Csv rows = open("x,y\n" + field + ",y\n");
         rows.next();
         return rows;
     }
@@ -74,16 +79,57 @@ class CsvTest {
         }
     }
 
+    @Test
+    void readsEveryDoubleBackAndRoundsNearTiesAsTheJdkDoes() {
+        Random random = new Random(2);
+        for (int i = 0; i < 300_000; i++) {
+            double value = Math.scalb(1 + random.nextDouble(), random.nextInt(-160, 160));
+            BigDecimal tie = new BigDecimal(value).add(new BigDecimal(Math.ulp(value) / 2));
+            for (String text : List.of(
+                    Double.toString(value),
+                    tie.round(new MathContext(16 + i % 4)).toString())) {
+                double read = Numerals.decimal((text + "\n").getBytes(UTF_8), 0, text.length(), NumberStyle.POINT);
+                if (read != Double.parseDouble(text)) {
+                    fail(text + " was read as " + read);
+                }
+            }
+        }
+    }
+
+    @Test
+    void inflatesOneZlibStreamOrRefusesTheRange() throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write(7);
+        byte[] content = "0123456789".repeat(5_000).getBytes(UTF_8);
+        try (var out = new DeflaterOutputStream(file)) {
+            out.write(content);
+        }
+        int length = file.size() - 1;
+        byte[] bytes = Arrays.copyOf(file.toByteArray(), length + 2);
+        assertThat(Zlib.inflate("f", bytes, 1, length)).isEqualTo(content);
+        for (int wrong : new int[] {0, length - 1, length + 1}) {
+            assertThatThrownBy(() -> Zlib.inflate("f", bytes, 1, wrong))
+                    .hasMessage("f: the " + wrong + " bytes at 1 are not a whole zlib stream");
+        }
+    }
+
+    @Test
+    void readsAGzipFileThatUnpacksToManyPieces() throws IOException {
+        Random random = new Random(3);
+        long[] values = random.longs(100_000).toArray();
+        String text = Arrays.stream(values).mapToObj(value -> value + "\n").collect(Collectors.joining("", "a\n", ""));
+        assertThat(openZipped(zip(text)).longIntegers("a")).isEqualTo(values);
+    }
+
     @ParameterizedTest
     @ValueSource(
-            strings = {"", ".", "-", " 1", "1 ", "1d", "1e", "1e+", "1e5f", "0x1p3", "1.2.3", "NaN", "Infinity", "1e999"
-            })
+            strings = {"", ".", "-", "1 1", "1d", "1e", "1e+", "1e5f", "0x1p3", "1.2.3", "NaN", "Infinity", "1e999"})
     void refusesWhatIsNotADecimal(String field) {
         assertThatThrownBy(() -> at(field).number("x")).hasMessageStartingWith("t.csv:2: x must be a finite decimal");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "-", "1.0", "1e3", "9223372036854775808", "\u0663"})
+    @ValueSource(strings = {"", "-", "1.5", "1e-3", "1e19", "9223372036854775808", "\u0663"})
     void refusesWhatIsNotAWholeNumber(String field) {
         assertThatThrownBy(() -> at(field).longInteger("x"))
                 .hasMessageStartingWith("t.csv:2: x must be a whole number");
@@ -92,12 +138,15 @@ class CsvTest {
     @Test
     void namesTheLineOfBrokenSyntax() {
         assertThatThrownBy(() -> open("")).hasMessage("t.csv:1: the header line is missing");
-        assertThatThrownBy(() -> open("a,a\n")).hasMessage("t.csv:1: the header repeats a column");
-        assertThatThrownBy(() -> open("b,a\n", "a", "b")).hasMessage("t.csv:1: the header must be a,b");
-        assertThatThrownBy(() -> at("1").text("z")).hasMessage("t.csv:1: the header has no column z");
-        assertThatThrownBy(() -> at("1,2")).hasMessage("t.csv:2: expected 2 fields, found 3");
-        assertThatThrownBy(() -> at("\"1")).hasMessage("t.csv:2: a quote is not closed on this line");
-        assertThatThrownBy(() -> at("1\r2")).hasMessageStartingWith("t.csv:2: field 1 is followed by neither");
+        assertThatThrownBy(() -> open("a,a\n")).hasMessage("t.csv:1: the header repeats a column, \"a\"");
+        assertThatThrownBy(() -> open("b,c\n", "a", "b"))
+                .hasMessage("t.csv:1: the header must be a,b in any order, but has no column a");
+        assertThatThrownBy(() -> at("1").text("z")).hasMessage("t.csv:1: the header has no column z, only x,y");
+        assertThatThrownBy(() -> at("1,2"))
+                .hasMessageStartingWith("t.csv:2: expected 2 fields, found 3 in \"1,2,y\"; put quotes");
+        assertThatThrownBy(() -> at("\"1")).hasMessage("t.csv:2: the quote that opens field 1 is never closed");
+        assertThatThrownBy(() -> at("\"1\"2"))
+                .hasMessageStartingWith("t.csv:2: field 1 goes on after its closing quote");
     }
 
     @Test
@@ -118,10 +167,12 @@ class CsvTest {
     void refusesTextThatIsNotUtf8WithItsLine() {
         String text = "region\n" + "north\n".repeat(5_000) + "M\u00f6rel\n";
         assertThat(open(text).remainingRows()).isEqualTo(5_001);
-        assertThatThrownBy(() -> Csv.open(new OneFile("t.csv", text.getBytes(ISO_8859_1)), "t.csv"))
+        assertThatThrownBy(() -> Csv.open(new OneFile("t.csv", text.getBytes(ISO_8859_1)), "t.csv")
+                        .texts("region"))
                 .hasMessageStartingWith("t.csv:5002: this is not UTF-8");
         byte[] cutInALetter = Arrays.copyOf("a\n\u00f6".getBytes(UTF_8), 3);
-        assertThatThrownBy(() -> Csv.open(new OneFile("t.csv", cutInALetter), "t.csv"))
+        assertThatThrownBy(() ->
+                        Csv.open(new OneFile("t.csv", cutInALetter), "t.csv").next())
                 .hasMessageStartingWith("t.csv:2: this is not UTF-8");
     }
 

@@ -24,7 +24,7 @@ record Settings(long seed, int years, int yearsPerPeriod, int samples, int peril
         double surgeScale = 0;
         Csv rows = Csv.open(input, FILE, "key", "value");
         while (rows.next()) {
-            String key = rows.text("key");
+            String key = rows.trimmed("key");
             int at = keys.indexOf(key);
             if (at < 0) {
                 throw rows.mustBe("key", "one of " + String.join(", ", keys));

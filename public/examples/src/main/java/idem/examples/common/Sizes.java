@@ -15,16 +15,16 @@ public final class Sizes {
 
     /** Reads the file, which may set any of {@code keys} to a whole number. */
     public Sizes(Input input, String... keys) {
-        if (!input.files().contains(FILE) && !input.files().contains(FILE + ".gz")) {
+        if (!input.has(FILE)) {
             return;
         }
         Csv rows = Csv.open(input, FILE, "key", "value");
         while (rows.next()) {
-            if (!Arrays.asList(keys).contains(rows.text("key"))) {
+            if (!Arrays.asList(keys).contains(rows.trimmed("key"))) {
                 throw rows.mustBe("key", "one of " + String.join(", ", keys));
             }
-            if (values.put(rows.text("key"), rows.longInteger("value")) != null) {
-                throw rows.invalid(rows.text("key") + " is set twice");
+            if (values.put(rows.trimmed("key"), rows.longInteger("value")) != null) {
+                throw rows.invalid(rows.trimmed("key") + " is set twice");
             }
         }
     }

@@ -33,6 +33,22 @@ class OptionalDependenciesTest {
                 .contains("halted", "can't run in Idem");
     }
 
+    @Test
+    void aClassThatExtendsOneOfTheJdksOtherModulesFailsOnlyWhereItIsMade() throws Exception {
+        String members = "static class Xml extends org.xml.sax.helpers.DefaultHandler {}"
+                + " static int rate(boolean xml) { return xml ? new Xml().toString().length() : 2; }";
+        program(members, "rate(false)").assertRunsAsPlainJava();
+        assertThat(program(members, "rate(true)").onTheReference())
+                .contains("halted", "may not be a org.xml.sax.helpers.DefaultHandler");
+    }
+
+    @Test
+    void theProgramsOwnClassThatExtendsOneIsRefused() throws Exception {
+        assertThat(new Compiled(folder, Compiled.giving("new org.xml.sax.helpers.DefaultHandler() {}")).refusals())
+                .isNotEmpty()
+                .allMatch(refusal -> refusal.startsWith("not-allowed"));
+    }
+
     private Compiled program(String members, String expression) throws IOException {
         var program = new Compiled(
                 folder,

@@ -1,5 +1,6 @@
 package idem.verifier.code;
 
+import idem.verifier.ProgramLoader;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
@@ -72,7 +73,7 @@ final class PlatformUse {
     /** Checks a class that must be loaded, whether or not it is instantiated. */
     void checkDeclaration(ClassNode type) {
         for (String parent : parents(type)) {
-            if (hierarchy.find(parent) == null && !Hierarchy.isPlatform(parent)) {
+            if (hierarchy.find(parent) == null && !isProvided(parent)) {
                 throw new MalformedClassException(type.name, "its supertype " + dotted(parent) + " is not in the jar");
             }
         }
@@ -88,7 +89,7 @@ final class PlatformUse {
                 continue;
             }
             for (String parent : parents(ancestor)) {
-                if (Hierarchy.isPlatform(parent) && !allowList.allowsSubtypeOf(parent)) {
+                if (isProvided(parent) && !allowList.allowsSubtypeOf(parent)) {
                     refuse(creation, parent, "", Method.shortName(type.name) + " may not be a " + dotted(parent));
                 }
             }
@@ -262,7 +263,7 @@ final class PlatformUse {
 
     private void refuseUnknown(Site site, String owner, String name) {
         String member = dotted(owner) + "." + name;
-        if (Hierarchy.isPlatform(owner) || owner.startsWith("javax/") || owner.startsWith("com/sun/")) {
+        if (isProvided(owner) || owner.startsWith("javax/") || owner.startsWith("com/sun/")) {
             refuseMember(site, owner, name, member);
         } else {
             judge.refuse(
@@ -284,6 +285,11 @@ final class PlatformUse {
     private void refuse(Site site, String owner, String name, String problem) {
         Advice advice = Advice.about(owner, name);
         judge.refuse(advice.code(), site, problem, advice.instead());
+    }
+
+    /** The hierarchy reads only the JDK's base, but a class of its other modules is no more missing than those are. */
+    private boolean isProvided(String name) {
+        return Hierarchy.isPlatform(name) || (ProgramLoader.isProvided(dotted(name)) && hierarchy.find(name) == null);
     }
 
     private static List<String> parents(ClassNode type) {

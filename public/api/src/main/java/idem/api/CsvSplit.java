@@ -1,0 +1,13 @@
+package idem.api;
+
+/** The rows in the bytes from {@code start} up to {@code end}, which come after {@code linesBefore} lines. */
+record CsvSplit(
+        long fileSize,
+        CsvHeader header,
+        byte decimalMark,
+        long start,
+        long end,
+        long linesBefore,
+        long firstRow,
+        long rows)
+        implements Split {}

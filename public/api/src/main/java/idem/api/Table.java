@@ -1,0 +1,290 @@
+package idem.api;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A cursor over the rows of a table. It is plain data, so an object may keep one between requests.
+ *
+ * {@snippet :
+ * Table rows = Table.open(wiring.input(), "books.csv", "book", "share");
+ * while (rows.next()) {
+ *     double share = rows.unsigned("share", 1);
+ * }
+ * }
+ *
+ * <p>A column is found whatever its place, its capitals, and the spaces, dashes and underscores in its name. A field
+ * that is not what is asked for throws {@link InvalidInputException}, with the file and the place.
+ */
+public abstract sealed class Table permits Csv {
+    private static final int MAX_QUOTED_CHARS = 40;
+    private static final int MAX_LISTED_CHARS = 200;
+    private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
+    final InputFile file;
+    private final List<String> columns;
+
+    /** The names that have been asked for, and their fields. A literal is found again without comparing characters. */
+    private String[] askedNames = {};
+
+    private int[] askedFields = {};
+
+    Table(InputFile file, List<String> columns) {
+        this.file = file;
+        this.columns = List.copyOf(columns);
+    }
+
+    /**
+     * Opens {@linkplain Input#file a file of the input}, with the cursor before its first row.
+     *
+     * @param columns those that the table must have
+     */
+    public static Table open(Input input, String file, String... columns) {
+        return open(input.file(file), columns);
+    }
+
+    /**
+     * Opens a file, with the cursor before its first row.
+     *
+     * @param columns those that the table must have
+     */
+    public static Table open(InputFile file, String... columns) {
+        return Csv.whole(file, columns);
+    }
+
+    /**
+     * Opens the rows of one split.
+     *
+     * @param file the file that was split, or {@linkplain InputFile#only the split's part} of it
+     */
+    public static Table open(InputFile file, Split split) {
+        return switch (split) {
+            case CsvSplit csv -> Csv.part(requireSize(file, csv.fileSize()), csv);
+        };
+    }
+
+    /**
+     * Cuts a table into splits, in the order of its rows. A table with no rows has none.
+     *
+     * @param bytes about how much of the file each split reads
+     * @param columns those that the table must have
+     */
+    public static List<Split> splits(InputFile file, long bytes, String... columns) {
+        if (bytes < 1) {
+            throw new IllegalArgumentException("a split must have at least 1 byte, not " + bytes);
+        }
+        return Csv.whole(file, columns).cut(bytes);
+    }
+
+    /** {@return the columns' names as the file spells them, in order} To ask for one, use {@link #has}. */
+    public final List<String> columns() {
+        return columns;
+    }
+
+    /** {@return whether there is such a column} */
+    public final boolean has(String column) {
+        return ColumnNames.matching(columns, column).length > 0;
+    }
+
+    /** {@return true after moving to the next row, or false if there is none} */
+    public abstract boolean next();
+
+    /** {@return how many rows of the whole table come before the current one} */
+    public abstract long row();
+
+    /** {@return how many rows are still to come, for sizing arrays} */
+    public final int remainingRows() {
+        long rows = countRemaining();
+        if (rows > MAX_ARRAY_LENGTH) {
+            throw new InvalidInputException(
+                    file.name(), "has " + rows + " rows, which no array can hold; read it in splits");
+        }
+        return (int) rows;
+    }
+
+    /** {@return whether a field of the current row is null, empty or only spaces} */
+    public final boolean isEmpty(String column) {
+        return isEmptyAt(field(column));
+    }
+
+    /** {@return a field of the current row, as written} */
+    public final String text(String column) {
+        return textAt(field(column));
+    }
+
+    /** {@return a field without the spaces around it, as a name or a key should be read} */
+    public final String trimmed(String column) {
+        return text(column).strip();
+    }
+
+    /** {@return a field that is a whole number of up to 64 bits} */
+    public final long longInteger(String column) {
+        return longAt(field(column), column);
+    }
+
+    /** {@return a field that is a whole number from {@code min} to {@code max}, both included} */
+    public final int integer(String column, int min, int max) {
+        long value = longInteger(column);
+        if (value < min || value > max) {
+            throw mustBe(column, min == max ? Integer.toString(min) : "from " + min + " to " + max);
+        }
+        return (int) value;
+    }
+
+    /** {@return a field that is a finite number, as the nearest {@code double}} */
+    public final double number(String column) {
+        return numberAt(field(column), column);
+    }
+
+    /** {@return a {@linkplain #number number} that has no sign and, once rounded, is at most {@code max}} */
+    public final double unsigned(String column, double max) {
+        int field = field(column);
+        double value = numberAt(field, column);
+        if (value > max || Double.compare(value, 0) < 0 || hasPlusAt(field)) {
+            throw mustBe(column, "from 0 to " + max + ", with no sign");
+        }
+        return value;
+    }
+
+    /** {@return a field that is a number, exactly} */
+    public final BigDecimal decimal(String column) {
+        return decimalAt(field(column), column);
+    }
+
+    /** {@return a field that is a date, such as 2027-01-31} */
+    public final LocalDate date(String column) {
+        return TextValues.date(this, column);
+    }
+
+    /** {@return a field that is a date and a time, which is in UTC unless it has an offset} */
+    public final Instant instant(String column) {
+        return TextValues.instant(this, column);
+    }
+
+    /** {@return a field that is true or false, or 1 or 0} */
+    public final boolean bool(String column) {
+        return TextValues.bool(this, column);
+    }
+
+    /** {@return a column's {@linkplain #number numbers} in all the rows that are still to come} The cursor stays. */
+    public double[] numbers(String column) {
+        int field = field(column);
+        double[] values = new double[remainingRows()];
+        Table rows = fork();
+        for (int at = 0; rows.next(); at++) {
+            values[at] = rows.numberAt(field, column);
+        }
+        return values;
+    }
+
+    /** {@return a column's {@linkplain #longInteger whole numbers} in all the rows that are still to come} The cursor stays. */
+    public long[] longIntegers(String column) {
+        int field = field(column);
+        long[] values = new long[remainingRows()];
+        Table rows = fork();
+        for (int at = 0; rows.next(); at++) {
+            values[at] = rows.longAt(field, column);
+        }
+        return values;
+    }
+
+    /** {@return a column's {@linkplain #text texts} in all the rows that are still to come} The cursor stays. */
+    public final String[] texts(String column) {
+        int field = field(column);
+        String[] values = new String[remainingRows()];
+        Table rows = fork();
+        for (int at = 0; rows.next(); at++) {
+            values[at] = rows.textAt(field);
+        }
+        return values;
+    }
+
+    /** {@return an exception, to be thrown, that refuses the current row} */
+    public abstract InvalidInputException invalid(String problem);
+
+    /** {@return an exception, to be thrown, that says what a field must be and what it is} */
+    public final InvalidInputException mustBe(String column, String rule) {
+        return invalid(column + " must be " + rule + ", but is " + shownAt(field(column)));
+    }
+
+    /** {@return a second cursor, whose next row is this one's next} */
+    abstract Table fork();
+
+    abstract long countRemaining();
+
+    abstract InvalidInputException invalidHeader(String problem);
+
+    abstract boolean isEmptyAt(int field);
+
+    abstract String textAt(int field);
+
+    abstract long longAt(int field, String column);
+
+    abstract double numberAt(int field, String column);
+
+    abstract BigDecimal decimalAt(int field, String column);
+
+    abstract boolean hasPlusAt(int field);
+
+    /** {@return a field as a message shows it} */
+    String shownAt(int field) {
+        return quoted(textAt(field));
+    }
+
+    static String quoted(String text) {
+        return '"' + shortened(text, MAX_QUOTED_CHARS) + '"';
+    }
+
+    @SuppressWarnings("ReferenceEquality") // This is only a short cut for lookUp.
+    final int field(String column) {
+        String[] names = askedNames;
+        for (int asked = 0; asked < names.length; asked++) {
+            if (names[asked] == column) {
+                return askedFields[asked];
+            }
+        }
+        return lookUp(column);
+    }
+
+    private int lookUp(String column) {
+        int asked = Arrays.asList(askedNames).indexOf(column);
+        if (asked < 0) {
+            int field = onlyMatch(column);
+            asked = askedNames.length;
+            askedNames = Arrays.copyOf(askedNames, asked + 1);
+            askedFields = Arrays.copyOf(askedFields, asked + 1);
+            askedFields[asked] = field;
+        }
+        // A table that has been restored from a checkpoint holds copies of the literals.
+        askedNames[asked] = column;
+        return askedFields[asked];
+    }
+
+    private int onlyMatch(String column) {
+        int[] fields = ColumnNames.matching(columns, column);
+        if (fields.length == 0) {
+            throw invalidHeader(
+                    "has no column " + column + ", only " + shortened(String.join(",", columns), MAX_LISTED_CHARS));
+        } else if (fields.length > 1) {
+            throw invalidHeader("has several columns that could be " + column + ": "
+                    + Arrays.stream(fields).mapToObj(columns::get).collect(Collectors.joining(", ")));
+        }
+        return fields[0];
+    }
+
+    private static String shortened(String text, int chars) {
+        String start = text.length() > chars ? text.substring(0, chars) + "..." : text;
+        return start.replaceAll("[\\p{Cntrl}\\p{Cs}]", "?");
+    }
+
+    private static InputFile requireSize(InputFile file, long size) {
+        if (file.size() != size) {
+            throw new IllegalArgumentException("this split is of another file than " + file.name());
+        }
+        return file;
+    }
+}
