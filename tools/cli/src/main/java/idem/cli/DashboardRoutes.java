@@ -12,11 +12,11 @@ import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.Inspection;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.SavedResult;
-import idem.engine.run.StoredOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +90,7 @@ final class DashboardRoutes implements Function<String, Response> {
                 run.identity(),
                 _ -> Optional.ofNullable(run.outcome())
                         .flatMap(client::fetchUnlessGone)
-                        .map(bytes -> new Ending(StoredOutcome.decode(bytes)).json())
+                        .map(bytes -> new Ending(StoredBlobs.outcome(bytes)).json())
                         .orElse(null));
         return new Json()
                 .put(

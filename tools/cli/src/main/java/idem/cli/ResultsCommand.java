@@ -10,6 +10,7 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
@@ -17,7 +18,6 @@ import idem.cluster.recovery.FoundRun;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
-import idem.engine.run.StoredOutcome;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
 import java.io.IOException;
@@ -140,7 +140,7 @@ final class ResultsCommand extends Subcommand {
         Optional<Outcome> outcome = listing.wholeStop()
                 .map(RunListing.Stop::outcome)
                 .flatMap(folders::read)
-                .map(StoredOutcome::decode);
+                .map(StoredBlobs::outcome);
         String error = errorOf(listing, outcome);
         var report = new ResultsReport(
                 listing.number(),
@@ -159,7 +159,7 @@ final class ResultsCommand extends Subcommand {
             return Optional.ofNullable(status.outcome())
                     .filter(client::hasLiveHolder)
                     .flatMap(client::fetchUnlessGone)
-                    .map(StoredOutcome::decode);
+                    .map(StoredBlobs::outcome);
         } catch (ClusterException e) {
             Errors.warn(stderr(), "the receipt of run " + status.id() + " can't be had: " + e.getMessage());
             return Optional.empty();
@@ -184,9 +184,9 @@ final class ResultsCommand extends Subcommand {
             @Nullable BlobRef outcome,
             Function<BlobRef, Optional<byte[]>> source) {
         manifest.save(() -> {
-            Optional<InputHashes> inputs = source.apply(origin.inputs()).map(InputHashes.CODEC::decode);
+            Optional<InputHashes> inputs = source.apply(origin.inputs()).map(StoredBlobs::inputHashes);
             Optional<Outcome> account =
-                    Optional.ofNullable(outcome).flatMap(source).map(StoredOutcome::decode);
+                    Optional.ofNullable(outcome).flatMap(source).map(StoredBlobs::outcome);
             if (inputs.isEmpty()) {
                 stderr().println("warning: the hashes of the run's input were not found, so the manifest lacks them");
             }

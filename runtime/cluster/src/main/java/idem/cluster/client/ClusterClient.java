@@ -3,6 +3,7 @@ package idem.cluster.client;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
@@ -22,7 +23,6 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
-import idem.engine.run.StoredOutcome;
 import idem.engine.trace.RunTrace;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -311,12 +311,12 @@ public final class ClusterClient implements AutoCloseable {
         if (outcome == null) {
             throw new ClusterException("run " + run.id() + " has no outcome, since it has not finished");
         }
-        return StoredOutcome.decode(fetch(outcome));
+        return StoredBlobs.outcome(fetch(outcome));
     }
 
     /** Fetches the SHA-256 of each of a run's input files, by its name. */
     public Map<String, String> inputHashes(RunStatus run) {
-        return InputHashes.CODEC.decode(fetch(run.origin().inputs())).byName();
+        return StoredBlobs.inputHashes(fetch(run.origin().inputs())).byName();
     }
 
     /** Returns the node that runs a wired object, or nothing if the run has stopped or has not been placed yet. */

@@ -2,6 +2,7 @@ package idem.cluster.consensus;
 
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.transport.Address;
+import idem.verifier.stored.Tag;
 import java.util.List;
 
 /**
@@ -11,7 +12,7 @@ import java.util.List;
  * @param voters the nodes that were last seen to vote, or none if those are the first voters
  * @param at a committed position at which the latest to join them had done so
  */
-public record Growth(List<Address> voters, LogPosition at) {
+public record Growth(@Tag(1) List<Address> voters, @Tag(2) LogPosition at) {
     public static final Growth NONE = new Growth(List.of(), LogPosition.EMPTY);
 
     /** Returns what is to be kept once the voters are {@code now}. */

@@ -4,6 +4,7 @@ import idem.cluster.ledger.Lineage;
 import idem.cluster.protocol.Departure;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,9 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class HistoryFile {
     sealed interface Note {
         /** Some leaders that followed one another. */
-        record Succession(List<Lineage.Reign> reigns) implements Note {}
+        @Tag(2)
+        record Succession(@Tag(1) List<Lineage.Reign> reigns) implements Note {}
 
-        record Left(Departure departure) implements Note {}
+        @Tag(1)
+        record Left(@Tag(1) Departure departure) implements Note {}
     }
 
     private static final RecordCodec<Note> NOTES = RecordCodec.of(Note.class);

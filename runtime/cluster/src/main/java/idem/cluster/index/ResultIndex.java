@@ -14,7 +14,6 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,12 +38,6 @@ public final class ResultIndex implements ResultNames {
     private static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
     /** The identity in a record that only says how high runs' numbers have got. */
     private static final String NO_RUN = "";
-
-    /** Stands for both positions in a record of results that are {@linkplain #strand stranded}. No run is ever at it. */
-    private static final IndexUpdate.Position STRANDED = new IndexUpdate.Position(-1, 0, false);
-
-    /** Likewise, for results that are {@linkplain #dispute disputed}. */
-    private static final IndexUpdate.Position DISPUTED = new IndexUpdate.Position(-2, 0, false);
 
     /** A record that is no update, so that an index that was lost does not seem whole once it has grown again. */
     private static final byte[] GAP = new byte[0];
@@ -173,16 +166,6 @@ public final class ResultIndex implements ResultNames {
         return reading.runs();
     }
 
-    /** Says whether there is an index, all of whose sound records this build can decode. */
-    public static boolean isInThisFormat(Path path) throws IOException {
-        try {
-            new RecordFile(path).readAll().records().forEach(UPDATES::decode);
-            return Files.exists(path);
-        } catch (MalformedException another) {
-            return false;
-        }
-    }
-
     @Override
     public void label(ResultLabel label, BlobRef blob) throws IOException {
         List<SavedResult> result = List.of(new SavedResult(label.name(), blob));
@@ -220,7 +203,7 @@ public final class ResultIndex implements ResultNames {
         add(runs.stream()
                 .filter(run ->
                         !knowledge.getOrDefault(run.identity(), new Knowledge()).accountsFor(run.unconfirmed()))
-                .map(run -> new IndexUpdate(run, STRANDED, STRANDED))
+                .map(run -> IndexUpdate.doubting(run, IndexUpdate.Doubt.STRANDED))
                 .toList());
     }
 
@@ -229,7 +212,9 @@ public final class ResultIndex implements ResultNames {
      * keep it ahead of the ledger for good. It keeps its copies, and is ahead only if it has one.
      */
     public void dispute(List<RunListing> runs) throws IOException {
-        add(runs.stream().map(run -> new IndexUpdate(run, DISPUTED, DISPUTED)).toList());
+        add(runs.stream()
+                .map(run -> IndexUpdate.doubting(run, IndexUpdate.Doubt.DISPUTED))
+                .toList());
     }
 
     /** Returns the highest number that a run is known to have had, or that a recovery is known to have skipped. */
@@ -309,7 +294,7 @@ public final class ResultIndex implements ResultNames {
         if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
             Knowledge run = knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge());
-            if (update.from().equals(DISPUTED)) {
+            if (update.doubt() == IndexUpdate.Doubt.DISPUTED) {
                 run.dispute(listing.unconfirmed(), hasCopy);
             } else {
                 run.add(listing, isStranded(update));
@@ -336,7 +321,7 @@ public final class ResultIndex implements ResultNames {
     }
 
     private static boolean isStranded(IndexUpdate update) {
-        return update.from().equals(STRANDED);
+        return update.doubt() == IndexUpdate.Doubt.STRANDED;
     }
 
     /** All that can be had from a file. A record that can't be decoded costs only itself, as a damaged one does. */

@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
+import idem.verifier.stored.Tag;
 
 /**
  * One life of a node's process, as it introduces itself.
@@ -8,4 +9,9 @@ import idem.cluster.transport.Address;
  * @param life drawn at random when the process started
  * @param folder drawn at random when its data folder was first used
  */
-public record Applicant(long life, String folder, Address address, String machine, int cores) {}
+public record Applicant(
+        @Tag(1) long life,
+        @Tag(2) String folder,
+        @Tag(3) Address address,
+        @Tag(4) String machine,
+        @Tag(5) int cores) {}

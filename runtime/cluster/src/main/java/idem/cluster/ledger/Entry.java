@@ -4,46 +4,64 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
-import idem.engine.wire.Since;
+import idem.verifier.stored.Tag;
 import java.util.List;
 
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
-    record Join(Applicant who) implements Entry {}
+    @Tag(6)
+    record Join(@Tag(1) Applicant who) implements Entry {}
 
-    record Suspect(List<Integer> nodes) implements Entry {}
+    @Tag(14)
+    record Suspect(@Tag(1) List<Integer> nodes) implements Entry {}
 
-    record Revive(List<Integer> nodes) implements Entry {}
+    @Tag(11)
+    record Revive(@Tag(1) List<Integer> nodes) implements Entry {}
 
-    record Drain(int disk, boolean draining) implements Entry {}
+    @Tag(3)
+    record Drain(@Tag(1) int disk, @Tag(2) boolean draining) implements Entry {}
 
-    record Remove(int disk) implements Entry {}
+    @Tag(9)
+    record Remove(@Tag(1) int disk) implements Entry {}
 
     /** Sets {@link NodeRecord#forfeits}. */
-    record Forfeit(int disk, int inARow) implements Entry {}
+    @Tag(5)
+    record Forfeit(@Tag(1) int disk, @Tag(2) int inARow) implements Entry {}
 
-    record Submit(String identity, Origin origin, RunState state) implements Entry {}
+    @Tag(13)
+    record Submit(
+            @Tag(1) String identity,
+            @Tag(2) Origin origin,
+            @Tag(3) RunState state) implements Entry {}
 
-    record Advance(long run, RunCommand command) implements Entry {}
+    @Tag(2)
+    record Advance(@Tag(1) long run, @Tag(2) RunCommand command) implements Entry {}
 
-    record Move(String sha256, List<Integer> holders) implements Entry {}
+    @Tag(7)
+    record Move(@Tag(1) String sha256, @Tag(2) List<Integer> holders) implements Entry {}
 
     /** Gives no later run a number up to this one. */
-    record SkipRuns(long lastRun) implements Entry {}
+    @Tag(12)
+    record SkipRuns(@Tag(1) long lastRun) implements Entry {}
 
     /** Adds what a recovery found of a run. */
-    record Restore(RunListing run) implements Entry {}
+    @Tag(10)
+    record Restore(@Tag(1) RunListing run) implements Entry {}
 
-    record EndRecovery(Era era) implements Entry {}
+    @Tag(4)
+    record EndRecovery(@Tag(1) Era era) implements Entry {}
 
     /** Is a leader's first entry. See {@link Lineage}. */
-    record TermBegun(long draw) implements Entry {}
+    @Tag(15)
+    record TermBegun(@Tag(1) long draw) implements Entry {}
 
     /** Halts the group, since a node's disk was told of committed entries that this history lacks. */
-    record TwoHistories(Address node) implements Entry {}
+    @Tag(16)
+    record TwoHistories(@Tag(1) Address node) implements Entry {}
 
     /** Names the nodes that did not answer a recovery. */
-    record Unanswered(List<Address> nodes) implements Entry {}
+    @Tag(17)
+    record Unanswered(@Tag(1) List<Address> nodes) implements Entry {}
 
     /**
      * Part of an entry that is too large for the log. That takes effect with the last of its {@link Pieces}.
@@ -51,12 +69,19 @@ public sealed interface Entry {
      * @param term of the leader that cut it
      * @param whole the hash of the encoded entry
      */
-    record Piece(long term, String whole, int index, int count, byte[] bytes) implements Entry {}
+    @Tag(8)
+    record Piece(
+            @Tag(1) long term,
+            @Tag(2) String whole,
+            @Tag(3) int index,
+            @Tag(4) int count,
+            @Tag(5) byte[] bytes) implements Entry {}
 
     /** Sets {@link NodeRecord#account}, unless another process has joined with the disk since. */
-    record Accounted(int node, Account account) implements Entry {}
+    @Tag(1)
+    record Accounted(@Tag(1) int node, @Tag(2) Account account) implements Entry {}
 
     /** Does as {@link Join} does, for a disk that is {@link Account#AHEAD}. As two entries, the second might be lost. */
-    @Since(2)
-    record JoinAhead(Applicant who) implements Entry {}
+    @Tag(18)
+    record JoinAhead(@Tag(1) Applicant who) implements Entry {}
 }

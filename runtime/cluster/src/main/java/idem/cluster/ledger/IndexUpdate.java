@@ -1,17 +1,24 @@
 package idem.cluster.ledger;
 
 import idem.engine.run.SavedResult;
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next part of a run's record, on its way from the ledger to a disk's index.
  *
  * @param from how much of the run the index must hold already, for this to bring it up to {@code to}
+ * @param doubt set only in the records that a disk writes for itself, about the listing's unconfirmed results
  */
-public record IndexUpdate(RunListing listing, Position from, Position to) {
+public record IndexUpdate(
+        @Tag(1) RunListing listing,
+        @Tag(2) Position from,
+        @Tag(3) Position to,
+        @Tag(4) @Nullable Doubt doubt) {
     /** Keeps any message that lists results small enough to hold up nothing else on its way. */
     public static final int MOST_RESULTS = 1000;
 
@@ -20,8 +27,27 @@ public record IndexUpdate(RunListing listing, Position from, Position to) {
      *
      * @param digest of the run's number and those results, since a recovery or a restore may list them anew
      */
-    public record Position(int results, int digest, boolean stopped) {
+    public record Position(
+            @Tag(1) int results, @Tag(2) int digest, @Tag(3) boolean stopped) {
         public static final Position START = new Position(0, 0, false);
+    }
+
+    public enum Doubt {
+        /** The disk held them when it left a history that had parted from another. */
+        @Tag(1)
+        STRANDED,
+        /** A recovery has left them out. */
+        @Tag(2)
+        DISPUTED
+    }
+
+    public IndexUpdate(RunListing listing, Position from, Position to) {
+        this(listing, from, to, null);
+    }
+
+    /** Makes a record that casts doubt on some results, and moves no position. */
+    public static IndexUpdate doubting(RunListing listing, Doubt doubt) {
+        return new IndexUpdate(listing, Position.START, Position.START, doubt);
     }
 
     /** Returns the first of what an index lacks, given its position in each run that it knows, by identity. */

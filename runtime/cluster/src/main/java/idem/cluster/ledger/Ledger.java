@@ -4,6 +4,7 @@ import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,13 +25,13 @@ import java.util.stream.Stream;
  * @param moved the holders of each lasting blob that repair has moved, by its hash
  */
 public record Ledger(
-        long version,
-        Era era,
-        long lastRun,
-        Roster roster,
-        List<RunRecord> runs,
-        Map<String, List<Integer>> moved,
-        Pieces pieces) {
+        @Tag(1) long version,
+        @Tag(2) Era era,
+        @Tag(3) long lastRun,
+        @Tag(4) Roster roster,
+        @Tag(5) List<RunRecord> runs,
+        @Tag(6) Map<String, List<Integer>> moved,
+        @Tag(7) Pieces pieces) {
     public static final Ledger EMPTY = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), Pieces.NONE);
 
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */

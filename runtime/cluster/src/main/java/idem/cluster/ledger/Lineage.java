@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
+import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param forkedAt a node whose disk was told of entries that this history lacks, once one has been met
  */
 public record Lineage(
-        List<Reign> reigns, Point recovered, @Nullable Address forkedAt) {
+        @Tag(1) List<Reign> reigns,
+        @Tag(2) Point recovered,
+        @Tag(3) @Nullable Address forkedAt) {
     static final Lineage EMPTY = new Lineage(List.of(), Point.START, null);
 
     /**
@@ -23,10 +26,10 @@ public record Lineage(
      * @param draw is random
      * @param firstVersion of the ledger that it wrote
      */
-    public record Reign(long draw, long firstVersion) {}
+    public record Reign(@Tag(1) long draw, @Tag(2) long firstVersion) {}
 
     /** A version of the ledger, and the draw of the leader that wrote it. */
-    public record Point(long draw, long version) {
+    public record Point(@Tag(1) long draw, @Tag(2) long version) {
         public static final Point START = new Point(0, 0);
     }
 

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.cluster.store.Disk;
 import idem.cluster.transport.Address;
+import idem.verifier.stored.Tag;
 
 /**
  * A disk, and the latest process to have joined with it.
@@ -13,15 +14,15 @@ import idem.cluster.transport.Address;
  * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
  */
 public record NodeRecord(
-        int disk,
-        int node,
-        int former,
-        Applicant who,
-        Standing standing,
-        boolean draining,
-        int forfeits,
-        Account account,
-        long changedAt) {
+        @Tag(1) int disk,
+        @Tag(2) int node,
+        @Tag(3) int former,
+        @Tag(4) Applicant who,
+        @Tag(5) Standing standing,
+        @Tag(6) boolean draining,
+        @Tag(7) int forfeits,
+        @Tag(8) Account account,
+        @Tag(9) long changedAt) {
     public Address address() {
         return who.address();
     }

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.cluster.transport.Build;
 import idem.engine.ports.BlobRef;
+import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -16,7 +17,13 @@ import java.util.stream.Stream;
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
 public record Origin(
-        String name, BlobRef jar, String codeSha256, BlobRef inputs, String jdk, String build, long submittedAtMillis) {
+        @Tag(1) String name,
+        @Tag(2) BlobRef jar,
+        @Tag(3) String codeSha256,
+        @Tag(4) BlobRef inputs,
+        @Tag(5) String jdk,
+        @Tag(6) String build,
+        @Tag(7) long submittedAtMillis) {
     private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
 
     /** Of a run that a recovery knows only by its results. */

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.cluster.store.Sha256;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  * The pieces of large entries that are not whole yet. They are part of the ledger, so that a snapshot may fall between
  * two. Those of different entries may come mixed, and any may come twice.
  */
-public record Pieces(List<Entry.Piece> held) {
+public record Pieces(@Tag(1) List<Entry.Piece> held) {
     static final Pieces NONE = new Pieces(List.of());
 
     /** Every voter holds an entry in memory several times over while it applies it. */

@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,12 @@ import java.util.stream.Stream;
  * @param lives how many processes have joined, which is the next one's number
  * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier era
  */
-public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> disks, List<Address> missed) {
+public record Roster(
+        @Tag(1) long history,
+        @Tag(2) Lineage lineage,
+        @Tag(3) int lives,
+        @Tag(4) List<NodeRecord> disks,
+        @Tag(5) List<Address> missed) {
     static final Roster EMPTY = new Roster(0, Lineage.EMPTY, 0, List.of(), List.of());
 
     public Optional<NodeRecord> withFolder(String folder) {

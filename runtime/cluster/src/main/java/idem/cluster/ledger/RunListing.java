@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
+import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,31 +26,33 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmed results that the run published and stored, but that may never have been recorded
  */
 public record RunListing(
-        long number,
-        String identity,
-        @Nullable Origin origin,
-        @Nullable Stop stop,
-        List<SavedResult> confirmed,
-        List<SavedResult> unconfirmed) {
+        @Tag(1) long number,
+        @Tag(2) String identity,
+        @Tag(3) @Nullable Origin origin,
+        @Tag(4) @Nullable Stop stop,
+        @Tag(5) List<SavedResult> confirmed,
+        @Tag(6) List<SavedResult> unconfirmed) {
     public static final long NO_NUMBER = 0;
 
-    /** How a run stopped, and how many {@code results} it had saved by then. */
-    public record Stop(Phase phase, @Nullable BlobRef outcome, String error, int results) {
-        /** Comes before the error. It is no field of its own, so that indexes of any age have one encoding. */
-        private static final String UNCONFIRMED = "\0unconfirmed\0";
+    /**
+     * How a run stopped, and how many {@code results} it had saved by then.
+     *
+     * @param why the run's own error, which may be empty
+     * @param isConfirmed false if the entry that ended the run may not have been committed
+     */
+    public record Stop(
+            @Tag(1) Phase phase,
+            @Tag(2) @Nullable BlobRef outcome,
+            @Tag(3) String why,
+            @Tag(4) int results,
+            @Tag(5) boolean isConfirmed) {
+        public Stop(Phase phase, @Nullable BlobRef outcome, String why, int results) {
+            this(phase, outcome, why, results, true);
+        }
 
         /** Returns this end as one whose entry may not have been committed. */
         public Stop unconfirmed() {
-            return new Stop(phase, outcome, UNCONFIRMED + why(), results);
-        }
-
-        public boolean isConfirmed() {
-            return !error.startsWith(UNCONFIRMED);
-        }
-
-        /** Returns the run's own error, which may be empty. */
-        public String why() {
-            return isConfirmed() ? error : error.substring(UNCONFIRMED.length());
+            return new Stop(phase, outcome, why, results, false);
         }
     }
 
@@ -132,7 +135,7 @@ public record RunListing(
                 origin == null ? null : origin.withBlobs(change),
                 stop == null || stop.outcome == null
                         ? stop
-                        : new Stop(stop.phase, change.apply(stop.outcome), stop.error, stop.results),
+                        : new Stop(stop.phase, change.apply(stop.outcome), stop.why, stop.results, stop.isConfirmed),
                 confirmed.stream().map(result).toList(),
                 unconfirmed.stream().map(result).toList());
     }

@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.verifier.stored.Tag;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,12 @@ import java.util.stream.Stream;
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
  */
 public record RunRecord(
-        long id, String identity, Origin origin, RunState state, boolean cutShort, Set<String> unconfirmed) {
+        @Tag(1) long id,
+        @Tag(2) String identity,
+        @Tag(3) Origin origin,
+        @Tag(4) RunState state,
+        @Tag(5) boolean cutShort,
+        @Tag(6) Set<String> unconfirmed) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 

@@ -17,6 +17,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -55,13 +56,11 @@ final class DataFolder implements AutoCloseable {
     /**
      * @param cluster a hash of the cluster's secret id
      * @param history see {@link idem.cluster.ledger.Roster#history}; 0 until the first join
-     * @param format is never read. It keeps off the builds that know no {@link FolderFormat}, which can't decode it.
      */
-    record Identity(String folder, int cluster, long history, int format) {
-        Identity(String folder, int cluster, long history) {
-            this(folder, cluster, history, FolderFormat.CURRENT);
-        }
-    }
+    record Identity(
+            @Tag(1) String folder,
+            @Tag(2) int cluster,
+            @Tag(3) long history) {}
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
     private static final RecordCodec<Era> ERAS = RecordCodec.of(Era.class);
@@ -82,7 +81,6 @@ final class DataFolder implements AutoCloseable {
                         root + " is in use by another node; stop that one, or choose another folder");
             }
             this.identity = identify(config.id().hashCode());
-            FolderFormat.takeOver(root);
         } catch (IOException e) {
             lock.close();
             throw e;

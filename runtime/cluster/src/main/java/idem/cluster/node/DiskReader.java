@@ -32,16 +32,10 @@ public record DiskReader(Path root) {
                 .anyMatch(Files::exists);
     }
 
-    /** Of a folder from before formats had numbers it reads only the index and the blobs, which have not changed since. */
     public DiskContents contents() throws IOException {
-        int format = FolderFormat.of(root);
-        boolean known = FolderFormat.isKnown(format);
-        if (!known && !(format == FolderFormat.UNNUMBERED && ResultIndex.isInThisFormat(DataFolder.indexIn(root)))) {
-            throw FolderFormat.refusal(root, format);
-        }
+        FolderFormat.require(root);
         Path mark = DataFolder.markIn(root);
-        List<SeatArchive> seats =
-                known ? SeatArchive.readAll(DataFolder.controlIn(root), SeatFolders.markIn(mark)) : List.of();
+        List<SeatArchive> seats = SeatArchive.readAll(DataFolder.controlIn(root), SeatFolders.markIn(mark));
         List<String> unreadable = new ArrayList<>();
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         List<RunListing> stranded = new ArrayList<>();
@@ -56,7 +50,7 @@ public record DiskReader(Path root) {
                 seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
                 unreadable,
                 stranded,
-                known ? history(SeatFolders.markIn(mark), seats, indexed) : DiskHistory.UNKNOWN,
+                history(SeatFolders.markIn(mark), seats, indexed),
                 DataFolder.historiesIn(root).departures());
     }
 

@@ -19,11 +19,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The format's number is in the names of two empty files, {@code format-N} and {@code format-N.mirror}, where no
  * torn write or flipped bit reaches it. A folder is in the highest format that it names, and a build refuses one that names a
- * format above its own. Each format only adds to the one before, so to take a folder over is just to mark it.
+ * format above its own.
  */
 public final class FolderFormat {
     /** Goes up with any change to what a folder stores. */
-    static final int CURRENT = 3;
+    static final int CURRENT = 4;
 
     /** Of a folder from before formats had numbers. */
     static final int UNNUMBERED = 0;
@@ -43,7 +43,7 @@ public final class FolderFormat {
     }
 
     static boolean isKnown(int format) {
-        return format > UNNUMBERED && format <= CURRENT;
+        return format == CURRENT;
     }
 
     /** A folder that no node has used is in the current format. */
@@ -82,18 +82,6 @@ public final class FolderFormat {
         SealedFile.sync(root);
     }
 
-    /** Must come before anything is stored in a folder of an earlier format. The old marks stay until the new are synced. */
-    static void takeOver(Path root) throws IOException {
-        for (int earlier = UNNUMBERED + 1; earlier < CURRENT; earlier++) {
-            for (Path old : marksIn(root, earlier)) {
-                if (!Files.notExists(old)) {
-                    mark(root);
-                    Files.deleteIfExists(old);
-                }
-            }
-        }
-    }
-
     /** Puts back a mark that has gone, if the disk allows. */
     static void mend(Path root) {
         try {
@@ -109,7 +97,7 @@ public final class FolderFormat {
         return new BadSetupException(root + " was written by another build of Idem, in "
                 + (format == UNNUMBERED ? "a format that has no number" : "format " + format)
                 + ", and this one uses format " + CURRENT + "; nothing in it was changed, so use that build to fetch"
-                + " its results, or try `idem results --data`, and start a new cluster in other folders");
+                + " its results, and start a new cluster in other folders");
     }
 
     private static List<Path> marksIn(Path root, int format) {

@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.RunListing;
+import idem.verifier.stored.Tag;
 import java.util.Collection;
 import java.util.List;
 
@@ -9,7 +10,7 @@ import java.util.List;
  *
  * @param unconfirmed the results that it could neither confirm nor rule out, and had not been told what to make of
  */
-public record Departure(DiskHistory history, List<RunListing> unconfirmed) {
+public record Departure(@Tag(1) DiskHistory history, @Tag(2) List<RunListing> unconfirmed) {
     /** Lists the results whose runs are known to have stopped only in another history, given what other disks knew. */
     public List<RunListing> strandedBy(Collection<DiskHistory> others) {
         return unconfirmed.stream()

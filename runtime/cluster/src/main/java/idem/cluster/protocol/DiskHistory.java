@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.Lineage;
+import idem.verifier.stored.Tag;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -15,11 +16,11 @@ import java.util.Set;
  * @param ends how many results each run had, by its identity, of those that the disk knows to have stopped in this history
  */
 public record DiskHistory(
-        Set<Long> draws,
-        boolean halted,
-        Lineage.Point reached,
-        Map<Long, Long> lastVersions,
-        Map<String, Integer> ends) {
+        @Tag(1) Set<Long> draws,
+        @Tag(2) boolean halted,
+        @Tag(3) Lineage.Point reached,
+        @Tag(4) Map<Long, Long> lastVersions,
+        @Tag(5) Map<String, Integer> ends) {
     public static final DiskHistory UNKNOWN = new DiskHistory(Set.of(), false, Lineage.Point.START, Map.of(), Map.of());
 
     /** Different eras share no leader, and one that merely lags has no leader or version of its own. */

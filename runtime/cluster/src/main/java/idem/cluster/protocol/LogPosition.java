@@ -1,7 +1,9 @@
 package idem.cluster.protocol;
 
+import idem.verifier.stored.Tag;
+
 /** The end of a Raft log. A later position belongs to a more advanced log. */
-public record LogPosition(long term, long index) implements Comparable<LogPosition> {
+public record LogPosition(@Tag(1) long term, @Tag(2) long index) implements Comparable<LogPosition> {
     public static final LogPosition EMPTY = new LogPosition(0, -1);
 
     public static LogPosition min(LogPosition a, LogPosition b) {

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Lineage;
+import idem.verifier.stored.Tag;
 import java.util.Set;
 
 /**
@@ -10,7 +11,11 @@ import java.util.Set;
  * @param draw names the leader that wrote {@code version} of the ledger; see {@link Lineage}
  * @param recovered where the latest recovery before that version ended
  */
-public record Mark(LogPosition log, long draw, long version, Lineage.Point recovered) {
+public record Mark(
+        @Tag(1) LogPosition log,
+        @Tag(2) long draw,
+        @Tag(3) long version,
+        @Tag(4) Lineage.Point recovered) {
     public static final Mark NONE = new Mark(LogPosition.EMPTY, 0, 0, Lineage.Point.START);
 
     public static Mark of(LogPosition applied, Ledger ledger) {

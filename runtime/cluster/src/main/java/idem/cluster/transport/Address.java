@@ -1,7 +1,9 @@
 package idem.cluster.transport;
 
+import idem.verifier.stored.Tag;
+
 /** Where a node listens. Every node must spell a given node's address the same way. */
-public record Address(String host, int port) {
+public record Address(@Tag(1) String host, @Tag(2) int port) {
     public Address {
         if (host.isBlank() || port < 1 || port > 65_535) {
             throw new IllegalArgumentException(notAnAddress(host + ":" + port));

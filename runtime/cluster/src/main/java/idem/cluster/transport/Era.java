@@ -1,5 +1,7 @@
 package idem.cluster.transport;
 
+import idem.verifier.stored.Tag;
+
 /**
  * The time between two recoveries of a cluster. Nodes of different eras never exchange more than a greeting, and the one
  * in the earlier era then leaves it for good, unless the other has yet to join a control group in its own.
@@ -7,7 +9,7 @@ package idem.cluster.transport;
  * @param number how many recoveries led up to it
  * @param draw is random, and orders two recoveries that did not know of each other
  */
-public record Era(int number, long draw) implements Comparable<Era> {
+public record Era(@Tag(1) int number, @Tag(2) long draw) implements Comparable<Era> {
     public static final Era FIRST = new Era(0, 0);
 
     /** Reads what {@link #toString} wrote. */

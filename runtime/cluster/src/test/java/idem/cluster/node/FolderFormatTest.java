@@ -22,36 +22,21 @@ class FolderFormatTest {
     @TempDir
     Path root;
 
-    /** All but the first are what a crash, or the loss of a file, may leave. */
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "1 1.mirror",
-                "1.mirror",
-                "1 1.mirror 2",
-                "1 1.mirror 2.mirror",
-                "1 1.mirror 2 2.mirror",
-                "1.mirror 2 2.mirror",
-                "2 2.mirror",
-                "2 2.mirror 3",
-                "2.mirror 3 3.mirror"
-            })
-    void aFolderOfAnEarlierFormatIsTakenOver(String marks) throws IOException {
-        DataFolder.Identity identity = folderMarked(marks);
-        assertThat(new DiskReader(root).contents().unreadable()).isEmpty();
+    @ValueSource(strings = {"1 1.mirror", "2.mirror", "3 3.mirror"})
+    void aFolderOfAnEarlierFormatIsRefused(String marks) throws IOException {
+        folderMarked(marks);
 
-        try (var data = new DataFolder(root, CONFIG)) {
-            assertThat(data.identity()).isEqualTo(identity);
-            assertThat(marks()).containsExactly("format-3", "format-3.mirror");
-        }
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("another build");
+        assertThat(marks()).doesNotContain("format-4");
     }
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("3 3.mirror 4");
+        folderMarked("4 4.mirror 5");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 4");
-        assertThat(marks()).containsExactly("format-3", "format-3.mirror", "format-4");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 5");
+        assertThat(marks()).containsExactly("format-4", "format-4.mirror", "format-5");
     }
 
     @Test

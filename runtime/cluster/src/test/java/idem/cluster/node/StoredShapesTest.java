@@ -2,36 +2,48 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.store.Sha256;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.stored.Tag;
 import java.io.IOException;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Stored records have no versions, so any change is a new {@link FolderFormat}, and may only add to the earlier ones. */
+/**
+ * Holds the stored records to {@code stored-shapes.txt}, which has a line for each field, kind and constant. Lines are added
+ * to it, and a name in it may change. A number, or the type that goes with it, never does.
+ */
 class StoredShapesTest {
     /** The packages whose codecs write to a data folder. */
     private static final List<String> STORING = List.of("consensus", "index", "ledger", "node");
 
-    private final SortedMap<String, String> shapes = new TreeMap<>();
+    private static final Path LIST = Path.of("src/test/resources/idem/cluster/node/stored-shapes.txt");
+    private static final String RETIRED = " retired";
 
-    /** The shapes of enums and sealed interfaces, which may grow at their ends. */
-    private final List<String> choices = new ArrayList<>();
+    private final Set<Class<?>> seen = new HashSet<>();
+    private final List<String> found = new ArrayList<>();
+    private final List<String> faults = new ArrayList<>();
+    private List<String> listed = List.of();
 
     @BeforeEach
     void describeWhatIsStored() throws Exception {
+        listed = Files.readAllLines(LIST);
         describe(Outcome.class);
         for (Class<?> type : storingClasses()) {
             for (Field field : type.getDeclaredFields()) {
@@ -43,39 +55,40 @@ class StoredShapesTest {
     }
 
     @Test
-    void whatIsStoredHasTheShapesOfItsFormat() throws IOException {
-        List<String> lines = List.copyOf(shapes.values());
-        Path kept = listOf(FolderFormat.CURRENT);
-        Path found = Files.write(Path.of("target").resolve(kept.getFileName()), lines);
+    void everythingStoredHasANumber() {
+        assertThat(faults).isEmpty();
+    }
 
-        assertThat(lines)
+    @Test
+    void noNumberIsGivenTwice() {
+        assertThat(found.stream().map(StoredShapesTest::numberIn)).doesNotHaveDuplicates();
+        assertThat(listed.stream().map(StoredShapesTest::numberIn)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void everyNumberKeepsItsMeaningAndItsType() {
+        assertThat(listed.stream().filter(line -> !line.endsWith(RETIRED) && !found.contains(line)))
                 .as(
-                        "the stored records; if any folder has this format, raise FolderFormat.CURRENT; then copy %s to %s",
-                        found, kept)
-                .containsExactlyElementsOf(Files.readAllLines(kept));
+                        "lines of %s that no longer hold. After a rename, change the name there. Otherwise stored bytes would"
+                                + " be misread: use a new number, end the old line with '%s', and if a released build wrote it,"
+                                + " raise FolderFormat.CURRENT and extend the importer",
+                        LIST, RETIRED)
+                .isEmpty();
     }
 
     @Test
-    void itOnlyAddsToEachEarlierFormat() throws IOException {
-        for (int format = 1; format < FolderFormat.CURRENT; format++) {
-            for (String old : Files.readAllLines(listOf(format))) {
-                String withMoreKinds = old.substring(0, old.length() - 1) + ", ";
-                assertThat(shapes.containsValue(old) || choices.stream().anyMatch(now -> now.startsWith(withMoreKinds)))
-                        .as(
-                                "format %d has %s; keep its fields, add constants last, and mark new kinds @Since",
-                                format, old)
-                        .isTrue();
-            }
-        }
+    void everyNumberIsListed() throws IOException {
+        List<String> added =
+                found.stream().filter(line -> !listed.contains(line)).toList();
+        Path copy = Files.write(Path.of("target/stored-shapes-to-add.txt"), added);
+
+        assertThat(added)
+                .as("lines to add to %s; they are also in %s", LIST, copy)
+                .isEmpty();
     }
 
-    @Test
-    void theListOfTheFirstFormatIsAsItWasReleased() throws IOException {
-        assertThat(Sha256.of(Files.readAllBytes(listOf(1)))).startsWith("a36dc80407a9b707");
-    }
-
-    private static Path listOf(int format) {
-        return Path.of("src/test/resources/idem/cluster/node", "format-" + format + ".txt");
+    private static String numberIn(String line) {
+        return line.replaceFirst("(\\S+ \\d+).*", "$1");
     }
 
     private static List<Class<?>> storingClasses() throws Exception {
@@ -96,7 +109,7 @@ class StoredShapesTest {
         return classes;
     }
 
-    /** Returns a type's short name, and notes its shape and those of its parts. */
+    /** Returns a type's short name, and notes the members of it and of its parts. */
     private String describe(Type type) {
         if (type instanceof ParameterizedType generic) {
             return describe(generic.getRawType())
@@ -106,23 +119,37 @@ class StoredShapesTest {
         }
         Class<?> plain = (Class<?>) type;
         String name = plain.getTypeName().replaceFirst(".*\\.", "").replace('$', '.');
-        boolean shaped = plain.isRecord() || plain.isEnum() || plain.isSealed();
-        if (shaped && shapes.putIfAbsent(plain.getName(), "") == null) {
-            shapes.put(plain.getName(), name + partsOf(plain).collect(Collectors.joining(", ", "(", ")")));
-            if (!plain.isRecord()) {
-                choices.add(shapes.get(plain.getName()));
+        if (!seen.add(plain)) {
+            return name;
+        }
+        if (plain.isEnum()) {
+            Stream.of(plain.getFields()).filter(Field::isEnumConstant).forEach(one -> note(name, one, one.getName()));
+        } else if (plain.isRecord()) {
+            for (RecordComponent field : plain.getRecordComponents()) {
+                note(name, field, field.getName() + ": " + describe(field.getGenericType()));
+                if (field.getAnnotatedType().isAnnotationPresent(Nullable.class) && canBeEmpty(field.getType())) {
+                    faults.add(name + "." + field.getName() + " can't be null, since it is read as empty when absent");
+                }
             }
+        } else if (plain.isSealed() && !plain.getName().startsWith("java.")) {
+            RecordCodec.kindsOf(plain).forEach(kind -> note(name, kind, describe(kind)));
         }
         return name;
     }
 
-    private Stream<String> partsOf(Class<?> type) {
-        if (type.isEnum()) {
-            return Stream.of(type.getEnumConstants()).map(constant -> ((Enum<?>) constant).name());
+    private void note(String owner, AnnotatedElement member, String meaning) {
+        Tag tag = member.getAnnotation(Tag.class);
+        if (tag == null) {
+            faults.add(owner + " needs a @Tag on " + meaning);
+        } else {
+            found.add(owner + " " + tag.value() + " " + meaning);
         }
-        return type.isRecord()
-                ? Stream.of(type.getRecordComponents())
-                        .map(part -> describe(part.getGenericType()) + " " + part.getName())
-                : RecordCodec.kindsOf(type).stream().map(this::describe);
+    }
+
+    private static boolean canBeEmpty(Class<?> type) {
+        return type == String.class
+                || type.isArray()
+                || Collection.class.isAssignableFrom(type)
+                || Map.class.isAssignableFrom(type);
     }
 }

@@ -1,6 +1,7 @@
 package idem.engine.checkpoint;
 
 import idem.engine.ports.BlobRef;
+import idem.verifier.stored.Tag;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,7 +10,11 @@ import java.util.List;
  *
  * @param blob where it is stored, perhaps beside other shards' layers of the same epoch
  */
-public record Layer(int epoch, BlobRef blob, int offsetBytes, int lengthBytes) {
+public record Layer(
+        @Tag(1) int epoch,
+        @Tag(2) BlobRef blob,
+        @Tag(3) int offsetBytes,
+        @Tag(4) int lengthBytes) {
     private static final BlobRef IN_PACKS = new BlobRef("", 0, List.of());
 
     /** Stands for the image that the wiring left. The run's packs hold it, so what never changes is never stored again. */

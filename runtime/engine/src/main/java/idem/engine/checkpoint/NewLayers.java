@@ -1,11 +1,12 @@
 package idem.engine.checkpoint;
 
 import idem.engine.snapshot.Image;
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A few layers that go on top of some of the previous checkpoint: those with a bit in {@code kept}, from the oldest. */
-public record NewLayers(List<Layer> layers, int kept) {
+public record NewLayers(@Tag(1) List<Layer> layers, @Tag(2) int kept) {
     public long bytes() {
         return layers.stream()
                 .filter(layer -> !layer.isInitial())

@@ -1,6 +1,7 @@
 package idem.engine.partition;
 
 import idem.engine.partition.Roles.Role;
+import idem.verifier.stored.Tag;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -13,7 +14,11 @@ import java.util.stream.IntStream;
  * @param firstHub shards from this number on hold hubs, whether or not they are in the line
  * @param colocated shards that start on one node, wherever the line has them: see {@link Colocation}
  */
-public record Line(int[] shards, int[] weights, int firstHub, int[] colocated) {
+public record Line(
+        @Tag(1) int[] shards,
+        @Tag(2) int[] weights,
+        @Tag(3) int firstHub,
+        @Tag(4) int[] colocated) {
     public static final Line EMPTY = new Line(new int[0], new int[0], Integer.MAX_VALUE);
 
     /** A hub can't be split, and the whole run waits for it. So the hubs get a share of the workers' room. */

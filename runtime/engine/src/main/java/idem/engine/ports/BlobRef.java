@@ -1,5 +1,6 @@
 package idem.engine.ports;
 
+import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -9,7 +10,8 @@ import java.util.stream.Stream;
  * @param sha256 in lower-case hex
  * @param holders the disks that were asked to keep it, of which a majority had synced it; repair may have moved it since
  */
-public record BlobRef(String sha256, int size, List<Integer> holders) {
+public record BlobRef(
+        @Tag(1) String sha256, @Tag(2) int size, @Tag(3) List<Integer> holders) {
     public BlobRef alsoOn(List<Integer> moreHolders) {
         return new BlobRef(
                 sha256,

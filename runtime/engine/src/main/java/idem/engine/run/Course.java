@@ -1,6 +1,7 @@
 package idem.engine.run;
 
 import idem.engine.checkpoint.Layer;
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,14 +19,14 @@ import java.util.List;
  * @param ranMs about how long it would take to compute the committed checkpoints again
  */
 public record Course(
-        int epoch,
-        int committed,
-        long slackWords,
-        boolean ended,
-        int recoveries,
-        long rollbacks,
-        long ranMs,
-        List<ShardRecord> shards) {
+        @Tag(1) int epoch,
+        @Tag(2) int committed,
+        @Tag(3) long slackWords,
+        @Tag(4) boolean ended,
+        @Tag(5) int recoveries,
+        @Tag(6) long rollbacks,
+        @Tag(7) long ranMs,
+        @Tag(8) List<ShardRecord> shards) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 

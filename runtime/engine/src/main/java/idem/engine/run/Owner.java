@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import idem.verifier.stored.Tag;
 import java.util.List;
 
 /**
@@ -7,7 +8,7 @@ import java.util.List;
  *
  * @param incarnation the epoch in which it started there. Packets name it, which fences off every earlier copy.
  */
-public record Owner(int node, int incarnation) {
+public record Owner(@Tag(1) int node, @Tag(2) int incarnation) {
     public static final Owner NOBODY = new Owner(-1, 0);
 
     /** Returns the epoch of the latest change among these. */

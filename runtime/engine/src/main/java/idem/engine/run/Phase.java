@@ -1,12 +1,18 @@
 package idem.engine.run;
 
+import idem.verifier.stored.Tag;
+
 /** Where a run stands. Every phase but the first is final. */
 public enum Phase {
+    @Tag(1)
     RUNNING,
     /** Nothing can move any more. The outcome says whether objects failed or were left waiting. */
+    @Tag(2)
     FINISHED,
     /** The run could not be carried on: state was lost, a replay disagreed, or a machine's limit was reached. */
+    @Tag(3)
     FAILED,
+    @Tag(4)
     CANCELLED;
 
     /** Returns what a user is told of a run in this phase: one that has finished with an error has failed. */

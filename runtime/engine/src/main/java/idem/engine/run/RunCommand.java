@@ -5,6 +5,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
 import idem.engine.wire.Excerpts;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
 
@@ -18,7 +19,8 @@ public sealed interface RunCommand {
     }
 
     /** Gives shards new owners. */
-    record Reassign(int epoch, List<Move> moves) implements RunCommand {
+    @Tag(6)
+    record Reassign(@Tag(1) int epoch, @Tag(2) List<Move> moves) implements RunCommand {
         public long count(Cause cause) {
             return moves.stream().filter(move -> move.cause() == cause).count();
         }
@@ -37,16 +39,28 @@ public sealed interface RunCommand {
      *
      * @param ranMs how long the shards ran for it
      */
-    record Commit(int epoch, List<NewLayers> layers, Verdict verdict, long ranMs) implements RunCommand {}
+    @Tag(2)
+    record Commit(
+            @Tag(1) int epoch,
+            @Tag(2) List<NewLayers> layers,
+            @Tag(3) Verdict verdict,
+            @Tag(4) long ranMs) implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
-    record Save(int shard, int incarnation, List<SavedResult> results, List<ResultTrace> traces)
+    @Tag(7)
+    record Save(
+            @Tag(1) int shard,
+            @Tag(2) int incarnation,
+            @Tag(3) List<SavedResult> results,
+            @Tag(4) List<ResultTrace> traces)
             implements RunCommand {}
 
-    record Finish(BlobRef outcome) implements RunCommand {}
+    @Tag(4)
+    record Finish(@Tag(1) BlobRef outcome) implements RunCommand {}
 
     /** The reason may quote the program's own names and messages, and is kept for good, so a long one loses its middle. */
-    record Fail(String why) implements RunCommand {
+    @Tag(3)
+    record Fail(@Tag(1) String why) implements RunCommand {
         private static final int MOST_CHARS = 8_000;
 
         public Fail {
@@ -54,10 +68,12 @@ public sealed interface RunCommand {
         }
     }
 
+    @Tag(1)
     record Cancel() implements RunCommand {}
 
     /** Ends a run whose outcome is not a success. {@code trouble} is the first line of its report. */
-    record FinishInTrouble(BlobRef outcome, String trouble) implements RunCommand {
+    @Tag(5)
+    record FinishInTrouble(@Tag(1) BlobRef outcome, @Tag(2) String trouble) implements RunCommand {
         private static final int MOST_CHARS = 500;
 
         public FinishInTrouble {
@@ -65,22 +81,28 @@ public sealed interface RunCommand {
         }
     }
 
-    record Move(int shard, int node, Cause cause) {}
+    record Move(@Tag(1) int shard, @Tag(2) int node, @Tag(3) Cause cause) {}
 
     /** Why a shard gets a new owner, from the mildest to the gravest. */
     enum Cause {
         /** Their first placement, or a better one. */
+        @Tag(1)
         PLACEMENT,
+        @Tag(2)
         LOST_NODE,
         /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard starts from the beginning. */
+        @Tag(3)
         LOST_CHECKPOINT
     }
 
     /** What the checkpoints show about the run as a whole. */
     enum Verdict {
+        @Tag(1)
         MOVING,
         /** Only flow control keeps objects from moving. */
+        @Tag(2)
         STALLED,
+        @Tag(3)
         ENDED
     }
 }

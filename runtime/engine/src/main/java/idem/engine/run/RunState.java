@@ -3,6 +3,7 @@ package idem.engine.run;
 import idem.engine.partition.Line;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.RunTrace;
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
  */
 public record RunState(
-        Phase phase,
-        BlobRef plan,
-        List<BlobRef> packs,
-        Line line,
-        Course course,
-        List<SavedResult> results,
-        RunTrace trace,
-        @Nullable BlobRef outcome,
-        String error) {
+        @Tag(1) Phase phase,
+        @Tag(2) BlobRef plan,
+        @Tag(3) List<BlobRef> packs,
+        @Tag(4) Line line,
+        @Tag(5) Course course,
+        @Tag(6) List<SavedResult> results,
+        @Tag(7) RunTrace trace,
+        @Tag(8) @Nullable BlobRef outcome,
+        @Tag(9) String error) {
 
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
         return new RunState(

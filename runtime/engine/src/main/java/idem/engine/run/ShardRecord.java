@@ -1,6 +1,7 @@
 package idem.engine.run;
 
 import idem.engine.checkpoint.Layer;
+import idem.verifier.stored.Tag;
 import java.util.List;
 
 /**
@@ -8,4 +9,4 @@ import java.util.List;
  *
  * @param checkpoint its latest committed one, oldest layer first; empty means the state that the wiring left
  */
-public record ShardRecord(Owner owner, List<Layer> checkpoint) {}
+public record ShardRecord(@Tag(1) Owner owner, @Tag(2) List<Layer> checkpoint) {}

@@ -1,5 +1,6 @@
 package idem.engine.trace;
 
+import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Map;
 
@@ -15,15 +16,15 @@ import java.util.Map;
  * @param offeredUs when it was stored, and was offered to the leader that recorded it
  */
 public record ResultTrace(
-        String name,
-        WaitKind after,
-        int afterNode,
-        long startUs,
-        List<Span> spans,
-        Map<WaitKind, Long> briefUs,
-        int node,
-        long publishedUs,
-        long offeredUs) {
+        @Tag(1) String name,
+        @Tag(2) WaitKind after,
+        @Tag(3) int afterNode,
+        @Tag(4) long startUs,
+        @Tag(5) List<Span> spans,
+        @Tag(6) Map<WaitKind, Long> briefUs,
+        @Tag(7) int node,
+        @Tag(8) long publishedUs,
+        @Tag(9) long offeredUs) {
 
     public ResultTrace offeredAt(long nowUs) {
         return new ResultTrace(

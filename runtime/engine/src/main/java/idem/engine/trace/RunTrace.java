@@ -1,5 +1,6 @@
 package idem.engine.trace;
 
+import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.Optional;
  * @param results in the order published. One that a replay published again is here twice, since later results may have
  *     waited for that. When there are too many, the first stands for all that were dropped.
  */
-public record RunTrace(List<ResultTrace> results) {
+public record RunTrace(@Tag(1) List<ResultTrace> results) {
     public static final RunTrace EMPTY = new RunTrace(List.of());
 
     static final int MOST_RESULTS = 1024;

@@ -1,6 +1,7 @@
 package idem.engine.trace;
 
 import idem.engine.wire.Excerpts;
+import idem.verifier.stored.Tag;
 
 /**
  * Time on a critical path that went on one thing. What a shard did by turns during one stay is gathered into a span of
@@ -14,7 +15,14 @@ import idem.engine.wire.Excerpts;
  * @param lengthUs how much of the time from start to end it took
  */
 public record Span(
-        WaitKind kind, int node, int fromNode, String type, String object, long startUs, long endUs, long lengthUs) {
+        @Tag(1) WaitKind kind,
+        @Tag(2) int node,
+        @Tag(3) int fromNode,
+        @Tag(4) String type,
+        @Tag(5) String object,
+        @Tag(6) long startUs,
+        @Tag(7) long endUs,
+        @Tag(8) long lengthUs) {
     public static final int NO_NODE = -1;
 
     /** Spans are kept in the control group's log. */

@@ -1,24 +1,44 @@
 package idem.engine.trace;
 
+import idem.verifier.stored.Tag;
+
 /** What time on a critical path went on. */
 public enum WaitKind {
+    @Tag(1)
     RUNNING("objects ran"),
+    @Tag(2)
     TASKS("the shard, or another on its node, ran tasks"),
+    @Tag(3)
     CORE("a shard waited for a core"),
+    @Tag(4)
     TURNS("objects of several shards took brief turns on one core"),
+    @Tag(5)
     MESSAGES("a shard took messages in, or sent them"),
+    @Tag(6)
     SENDING("a batch was packed, waited for its link's window, or was lost and sent again"),
+    @Tag(7)
     NETWORK("a batch or a future's value was on its way"),
+    @Tag(8)
     LINGER("a batch was held on its way, to share a write with others"),
+    @Tag(9)
     FUTURE("a value that was already known had to be asked for"),
+    @Tag(10)
     CHECKPOINT("the shard, or another on its node, took a checkpoint"),
+    @Tag(11)
     MEMORY("a node ran no objects until a commit freed memory"),
+    @Tag(12)
     START("shards were placed"),
+    @Tag(13)
     FAILOVER("a node was lost, and its shards had no new owner yet"),
+    @Tag(14)
     FETCH("a new owner fetched the program and the shard's state"),
+    @Tag(15)
     RESTORE("a new owner rebuilt the shard"),
+    @Tag(16)
     REPLAY("a restored shard caught up"),
+    @Tag(17)
     SAVING("the result was stored, and waited for a leader to record it"),
+    @Tag(18)
     UNTRACED("the trace was left behind by a shard that moved");
 
     static final WaitKind[] ALL = values();

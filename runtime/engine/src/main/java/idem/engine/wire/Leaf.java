@@ -3,6 +3,7 @@ package idem.engine.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The shapes that hold no others. */
@@ -89,6 +90,29 @@ enum Leaf implements Shape {
                 yield elements;
             }
         };
+    }
+
+    @Override
+    public Object absent() {
+        return switch (this) {
+            case BOOLEAN -> false;
+            case BYTE -> (byte) 0;
+            case SHORT -> (short) 0;
+            case CHAR -> (char) 0;
+            case INT -> 0;
+            case LONG -> 0L;
+            case FLOAT -> 0f;
+            case DOUBLE -> 0d;
+            case STRING -> "";
+            case BYTES -> new byte[0];
+            case INTS -> new int[0];
+            case LONGS -> new long[0];
+        };
+    }
+
+    @Override
+    public boolean isAbsent(Object value) {
+        return Objects.deepEquals(value, absent());
     }
 
     private static int readInt(ByteSource in) {

@@ -1,5 +1,6 @@
 package idem.engine.wire;
 
+import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,16 +11,22 @@ import java.util.stream.Stream;
  *
  * <pre>
  * integer, float, double   a zigzag varint of the value, or of its bits
- * boolean, char, enum      a varint of the value or ordinal
+ * boolean, char            a varint of the value
+ * enum                     the constant's {@link Tag}, or else its ordinal
  * String, byte[]           length, bytes (UTF-8)
  * int[], long[]            length, elements
  * List, Set                size, elements in iteration order
  * Map, SortedMap           size, then each key and value (a SortedMap is in natural order)
- * record                   components in order
- * sealed interface         the class's place in {@link #kindsOf}, then the record or enum
+ * sealed interface         the kind's tag, or else its place in {@link #kindsOf}; then the record or enum
+ * record without tags      its components in order
+ * record with tags         a varint in which bit N is set if field N follows; then those fields, lowest first
  * </pre>
  *
- * A component, element, key or value of reference type starts with a byte: 0 if it is null, and otherwise 1.
+ * An element, key, value or untagged component of reference type starts with a byte: 0 if it is null, and otherwise 1.
+ *
+ * <p>Messages need no tags, since only equal builds meet. Whatever another build may read must have them throughout. A
+ * tagged field is left out if it is zero, empty or null, and so a tagged string, array or collection can't be null. A
+ * field that the reader does not know is refused rather than skipped, so that no build silently drops a later one's data.
  */
 public final class RecordCodec<T> {
     private final Class<T> type;
@@ -35,11 +42,11 @@ public final class RecordCodec<T> {
         return new RecordCodec<>(type);
     }
 
-    /** {@return the records and enums of a sealed interface, in order of {@link Since}, and then of name} */
+    /** {@return the records and enums of a sealed interface, in order of name} */
     public static List<Class<?>> kindsOf(Class<?> sealed) {
         return leavesOf(sealed)
                 .distinct()
-                .sorted(Comparator.<Class<?>>comparingInt(RecordCodec::since).thenComparing(Class::getName))
+                .sorted(Comparator.comparing(Class::getName))
                 .toList();
     }
 
@@ -65,10 +72,5 @@ public final class RecordCodec<T> {
         return type.isSealed() && !type.isEnum()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(RecordCodec::leavesOf)
                 : Stream.of(type);
-    }
-
-    private static int since(Class<?> kind) {
-        Since mark = kind.getAnnotation(Since.class);
-        return mark == null ? 1 : mark.value();
     }
 }

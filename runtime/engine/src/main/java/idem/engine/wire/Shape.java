@@ -8,6 +8,16 @@ interface Shape {
 
     Object read(ByteSource in, int depth);
 
+    /** Returns what a stored field reads as when it is left out. */
+    default @Nullable Object absent() {
+        return null;
+    }
+
+    /** Says whether a value equals {@link #absent}, so that it need not be stored. */
+    default boolean isAbsent(Object value) {
+        return false;
+    }
+
     /** A place that holds a shape's values: a component, an element or a key. Only a primitive one can't be null. */
     record Slot(Shape shape, boolean nullable) {
         void write(@Nullable Object value, ByteSink out, int depth) {

@@ -5,10 +5,13 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,7 +52,7 @@ final class Shapes {
             if (leaf != null) {
                 return leaf;
             } else if (plain.isEnum()) {
-                return new Constants(List.of((Object[]) plain.getEnumConstants()));
+                return constants(plain);
             } else if (plain.isRecord()) {
                 return new Deferred(plain);
             } else if (plain.isSealed()) {
@@ -59,9 +62,49 @@ final class Shapes {
         throw new IllegalArgumentException(type.getTypeName() + " has no wire format; see RecordCodec for what has");
     }
 
+    private static Shape constants(Class<?> type) {
+        List<Object> constants = List.of((Object[]) type.getEnumConstants());
+        return new Constants(new Choices<>(Numbering.of(constants, constant -> {
+            try {
+                return type.getDeclaredField(((Enum<?>) constant).name());
+            } catch (NoSuchFieldException e) {
+                throw new AssertionError("every constant has a field", e);
+            }
+        })));
+    }
+
     private static Shape alternatives(Class<?> sealed) {
-        List<Class<?>> kinds = RecordCodec.kindsOf(sealed);
-        return new Alternatives(kinds, kinds.stream().map(Shapes::of).toList());
+        Choices<Class<?>> kinds = new Choices<>(Numbering.of(RecordCodec.kindsOf(sealed), kind -> kind));
+        Map<Class<?>, Shape> shapes = new HashMap<>();
+        kinds.numbers.keySet().forEach(kind -> shapes.put(kind, of(kind)));
+        return new Alternatives(kinds, shapes);
+    }
+
+    /** The constants of an enum, or the kinds of a sealed interface. Their numbers may have gaps. */
+    private static final class Choices<T> {
+        private final Map<T, Integer> numbers = new HashMap<>();
+        private final List<@Nullable T> byNumber = new ArrayList<>();
+
+        Choices(SortedMap<Integer, T> numbered) {
+            numbered.forEach((number, choice) -> {
+                numbers.put(choice, number);
+                byNumber.addAll(Collections.nCopies(number - byNumber.size(), null));
+                byNumber.add(choice);
+            });
+        }
+
+        void write(T choice, ByteSink out) {
+            out.putUnsigned(Objects.requireNonNull(numbers.get(choice)));
+        }
+
+        T read(ByteSource in) {
+            int number = in.below(byNumber.size());
+            T choice = byNumber.get(number);
+            if (choice == null) {
+                throw in.malformed("no kind or constant has the number " + number);
+            }
+            return choice;
+        }
     }
 
     private record Deferred(Class<?> type) implements Shape {
@@ -76,30 +119,29 @@ final class Shapes {
         }
     }
 
-    private record Constants(List<Object> constants) implements Shape {
+    private record Constants(Choices<Object> constants) implements Shape {
         @Override
         public void write(Object value, ByteSink out, int depth) {
-            out.putUnsigned(constants.indexOf(value));
+            constants.write(value, out);
         }
 
         @Override
         public Object read(ByteSource in, int depth) {
-            return constants.get(in.below(constants.size()));
+            return constants.read(in);
         }
     }
 
-    private record Alternatives(List<Class<?>> types, List<Shape> shapes) implements Shape {
+    private record Alternatives(Choices<Class<?>> kinds, Map<Class<?>, Shape> shapes) implements Shape {
         @Override
         public void write(Object value, ByteSink out, int depth) {
-            int index =
-                    types.indexOf(value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass());
-            out.putUnsigned(index);
-            shapes.get(index).write(value, out, depth);
+            Class<?> kind = value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+            kinds.write(kind, out);
+            Objects.requireNonNull(shapes.get(kind)).write(value, out, depth);
         }
 
         @Override
         public Object read(ByteSource in, int depth) {
-            return shapes.get(in.below(shapes.size())).read(in, depth);
+            return Objects.requireNonNull(shapes.get(kinds.read(in))).read(in, depth);
         }
     }
 
@@ -116,11 +158,21 @@ final class Shapes {
         @Override
         public Object read(ByteSource in, int depth) {
             // Not sized in advance: nested collections could each claim all the bytes that remain.
-            Collection<@Nullable Object> elements = distinct ? new LinkedHashSet<>() : new ArrayList<>();
+            Collection<@Nullable Object> elements = absent();
             for (int left = in.count(); left > 0; left--) {
                 elements.add(element.read(in, depth));
             }
             return elements;
+        }
+
+        @Override
+        public Collection<@Nullable Object> absent() {
+            return distinct ? new LinkedHashSet<>() : new ArrayList<>();
+        }
+
+        @Override
+        public boolean isAbsent(Object value) {
+            return ((Collection<?>) value).isEmpty();
         }
     }
 
@@ -137,7 +189,7 @@ final class Shapes {
 
         @Override
         public Object read(ByteSource in, int depth) {
-            Map<@Nullable Object, @Nullable Object> entries = sorted ? new TreeMap<>() : new LinkedHashMap<>();
+            Map<@Nullable Object, @Nullable Object> entries = absent();
             for (int left = in.count(); left > 0; left--) {
                 Object next = key.read(in, depth);
                 if (sorted && next == null) {
@@ -146,6 +198,16 @@ final class Shapes {
                 entries.put(next, content.read(in, depth));
             }
             return entries;
+        }
+
+        @Override
+        public Map<@Nullable Object, @Nullable Object> absent() {
+            return sorted ? new TreeMap<>() : new LinkedHashMap<>();
+        }
+
+        @Override
+        public boolean isAbsent(Object value) {
+            return ((Map<?, ?>) value).isEmpty();
         }
     }
 }

@@ -36,13 +36,6 @@ class RecordCodecTest {
     @SuppressWarnings("ArrayRecordComponent")
     private record Bulk(byte[] bytes, int[] ints, long[] longs) {}
 
-    private sealed interface Grown {}
-
-    private record Old() implements Grown {}
-
-    @Since(2)
-    private record Added() implements Grown {}
-
     private record Chain(@Nullable Chain next) {}
 
     private static final RecordCodec<Message> CODEC = RecordCodec.of(Message.class);
@@ -57,12 +50,6 @@ class RecordCodecTest {
                             new LinkedHashSet<>(List.of(3, 1, 2)),
                             Map.of("k", Signal.STOP),
                             new TreeMap<>(Map.of("b", 1, "a", 2)))));
-
-    @Test
-    void aKindThatIsAddedLeavesTheOthersTheirNumbers() {
-        assertEquals(new Old(), RecordCodec.of(Grown.class).decode(new byte[] {0}));
-        assertEquals(new Added(), RecordCodec.of(Grown.class).decode(new byte[] {1}));
-    }
 
     @Test
     void aMessageComesBackEqualAndInOrder() {

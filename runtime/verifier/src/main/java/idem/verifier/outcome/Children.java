@@ -1,9 +1,11 @@
 package idem.verifier.outcome;
 
 import idem.verifier.program.ObjectIds;
+import idem.verifier.stored.Tag;
 
 /** The histories of children, summed, because children come and go in no fixed order. */
-public record Children(long count, long served, long digest) {
+public record Children(
+        @Tag(1) long count, @Tag(2) long served, @Tag(3) long digest) {
     public static final Children NONE = new Children(0, 0, 0);
 
     /** Summarises one child. */

@@ -2,6 +2,7 @@ package idem.verifier.outcome;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.verifier.stored.Tag;
 import java.util.Locale;
 
 /**
@@ -12,7 +13,12 @@ import java.util.Locale;
  * @param exception its class name, then a colon and its message if it has one
  * @param location the innermost line of program code, as {@code Book.java:12}, or empty if unknown
  */
-public record Failure(long id, String object, String during, String exception, String location) {
+public record Failure(
+        @Tag(1) long id,
+        @Tag(2) String object,
+        @Tag(3) String during,
+        @Tag(4) String exception,
+        @Tag(5) String location) {
     private static final int MOST_CHARS = 10_000;
 
     /** A report travels as UTF-8, which can't spell half of a surrogate pair, so no executor's has one. */

@@ -1,5 +1,6 @@
 package idem.verifier.outcome;
 
+import idem.verifier.stored.Tag;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -22,12 +23,12 @@ import java.util.stream.Stream;
  * @param requestsByMethod how many requests were served, by {@code Interface.method}; none is zero
  */
 public record Outcome(
-        List<History> histories,
-        Children children,
-        Map<String, Long> requestsByMethod,
-        List<Failure> failures,
-        List<Wait> waits,
-        Thrown thrown) {
+        @Tag(1) List<History> histories,
+        @Tag(2) Children children,
+        @Tag(3) Map<String, Long> requestsByMethod,
+        @Tag(4) List<Failure> failures,
+        @Tag(5) List<Wait> waits,
+        @Tag(6) Thrown thrown) {
     private static final int MOST_MESSAGES = 1_000;
     private static final int MOST_LISTED = 10_000;
 

@@ -1,6 +1,7 @@
 package idem.verifier.outcome;
 
 import idem.verifier.program.ObjectIds;
+import idem.verifier.stored.Tag;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param first that of the object with the lowest id: its earliest request, or else its earliest task
  * @param taskNumber the number of the first's future if it is a task, and otherwise -1
  */
-public record Thrown(long count, @Nullable Failure first, long taskNumber) {
+public record Thrown(
+        @Tag(1) long count,
+        @Tag(2) @Nullable Failure first,
+        @Tag(3) long taskNumber) {
     public static final Thrown NONE = new Thrown(0, null, -1);
 
     private static final int MOST_CHARS = 1000;

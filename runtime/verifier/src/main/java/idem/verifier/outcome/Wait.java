@@ -1,5 +1,6 @@
 package idem.verifier.outcome;
 
+import idem.verifier.stored.Tag;
 import java.util.Locale;
 
 /**
@@ -8,7 +9,11 @@ import java.util.Locale;
  * @param id if negative, it stands for so many objects that are not listed
  * @param location the innermost line of program code, as {@code Book.java:12}, or empty between requests
  */
-public record Wait(long id, String object, String awaited, String location) {
+public record Wait(
+        @Tag(1) long id,
+        @Tag(2) String object,
+        @Tag(3) String awaited,
+        @Tag(4) String location) {
     /** Describes the future of a call of {@code method} on {@code callee}. */
     public static String replyOf(String callee, String method) {
         return "the reply of " + callee + "." + method;

@@ -3,6 +3,7 @@ package idem.cluster.consensus.ratis;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LedgerMachine extends BaseStateMachine {
     /** An entry counts only in the term it was proposed for, so nothing left over from an earlier leadership does. */
-    record Proposal(long term, Entry entry) {}
+    record Proposal(@Tag(1) long term, @Tag(2) Entry entry) {}
 
     static final RecordCodec<Proposal> PROPOSALS = RecordCodec.of(Proposal.class);
     static final Message APPLIED = Message.valueOf("applied");

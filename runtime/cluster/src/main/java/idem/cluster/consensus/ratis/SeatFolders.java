@@ -15,6 +15,7 @@ import idem.cluster.protocol.Seating;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ public final class SeatFolders implements SeatDisk {
     /** No configuration names this seat, so a server that goes by it never stands for election. */
     private static final String READER = "0-f";
 
-    record Leaders(Set<Long> draws) {}
+    record Leaders(@Tag(1) Set<Long> draws) {}
 
     private static final RecordCodec<Mark> MARKS = RecordCodec.of(Mark.class);
     private static final RecordCodec<Leaders> LEADERS = RecordCodec.of(Leaders.class);

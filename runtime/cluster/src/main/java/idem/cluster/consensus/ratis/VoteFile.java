@@ -1,6 +1,7 @@
 package idem.cluster.consensus.ratis;
 
 import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 final class VoteFile {
     static final String NOBODY = "";
 
-    record Vote(long term, String candidate) {}
+    record Vote(@Tag(1) long term, @Tag(2) String candidate) {}
 
     private static final RecordCodec<Vote> VOTES = RecordCodec.of(Vote.class);
 
