@@ -138,6 +138,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
+- [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
+- [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-layers-many-times](oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
 - [oasis-takes-amounts-for-ratios](oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.

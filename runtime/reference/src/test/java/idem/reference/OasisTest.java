@@ -94,10 +94,59 @@ class OasisTest {
                         "EPType,ReturnPeriod,Loss 1,4,900 1,3,475 2,4,900 2,3,687.5 3,4,950 3,3,500 4,4,950 4,3,725");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "model/events.csv",
+        "model/occurrence.csv",
+        "model/footprint.csv",
+        "model/vulnerability.csv",
+        "model/damage_bin_dict.csv",
+        "portfolio/coverages.csv",
+        "portfolio/items.csv"
+    })
+    void aTableWithOnlyItsHeaderIsRefused(String file) {
+        keepOnlyHeaders(file);
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageStartingWith(file + ": has no rows");
+    }
+
+    /** Coverage 1 is now worth 3,000, so event 1 costs item 1 750, event 5 item 2 1,500, and event 130 both 3,000. */
     @Test
-    void noEventsGiveNoInsuredLoss() throws Exception {
-        keepOnlyHeaders("model/events.csv");
-        assertThat(rows(run(MemoryInput.ofText(files)), "il_aal")).isEqualTo("MeanLoss,SDLoss 0,0");
+    void aCoverageLosesAsMuchAsAllItsBuildings() throws Exception {
+        table("portfolio/coverage_buildings", "coverage_id,n_building 1,3 2,1");
+        assertThat(rows(run(MemoryInput.ofText(files)), "gul_elt")).isEqualTo("EventId,Loss 1,1250 5,1500 130,4500");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1,-3 2,1    | :2: n_building must be positive
+            1,3 2,1 1,3 | :4: coverage_id must be unique
+            1,3 2,1 3,1 | :4: coverage_id must be in coverages.csv
+            1,3         | : has no row with coverage_id 2
+            """)
+    void buildingCountsThatCannotBeAppliedAreRefused(String rows, String message) {
+        table("portfolio/coverage_buildings", "coverage_id,n_building " + rows);
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files)))
+                .hasMessageContaining("coverage_buildings.csv" + message);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "model/footprint_2.csv",
+        "model/footprint.csv.gz",
+        "model/more/footprint.csv",
+        "model/next_years_table.parquet",
+        "portfolio/coverage_buildings.bin"
+    })
+    void aTableThatIsNotKnownToBeHarmlessIsRefused(String file) {
+        files.put(file, "");
+        assertThatThrownBy(() -> run(MemoryInput.ofText(files))).hasMessageStartingWith(file + ": ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"README.md", "model/footprint.bin", "portfolio/correlations.csv", "portfolio/expected/il_elt.csv"})
+    void aHarmlessFileChangesNothing(String file) throws Exception {
+        files.put(file, "");
+        assertThat(rows(run(MemoryInput.ofText(files)), "il_aal")).isEqualTo("MeanLoss,SDLoss 250,467.261526");
     }
 
     @ParameterizedTest

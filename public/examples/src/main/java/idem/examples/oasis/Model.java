@@ -32,18 +32,18 @@ final class Model {
     private final Map<Long, Map<Integer, Double>> vulnerabilities = new HashMap<>();
 
     Model(Input input) {
-        Csv events = Csv.open(input, "model/events.csv");
+        Csv events = Tables.openFilled(input, "model/events.csv");
         while (events.next()) {
             Tables.define(eventNumbers, events, "event_id", eventNumbers.size());
         }
         Map<Long, Double> damageBins = new HashMap<>();
-        Csv bins = Csv.open(input, "model/damage_bin_dict.csv");
+        Csv bins = Tables.openFilled(input, "model/damage_bin_dict.csv");
         while (bins.next()) {
             Tables.define(damageBins, bins, "bin_index", ratio(bins));
         }
         Distributions damages =
                 new Distributions(VULNERABILITY, "vulnerability_id", "intensity_bin_id", "damage_bin_id");
-        Csv rows = Csv.open(input, VULNERABILITY);
+        Csv rows = Tables.openFilled(input, VULNERABILITY);
         while (rows.next()) {
             double damage = damages.add(rows) * Tables.lookUp(damageBins, rows, "damage_bin_id", "damage_bin_dict.csv");
             vulnerabilities
@@ -87,7 +87,7 @@ final class Model {
     Map<Long, List<Hit>> footprint(Input input, Set<Long> cells) {
         Map<Long, List<Hit>> hitsByCell = new HashMap<>();
         Distributions intensities = new Distributions(FOOTPRINT, "event_id", "areaperil_id", "intensity_bin_id");
-        Csv rows = Csv.open(input, FOOTPRINT);
+        Csv rows = Tables.openFilled(input, FOOTPRINT);
         while (rows.next()) {
             long cell = rows.longInteger("areaperil_id");
             if (cells.contains(cell) && event(rows) >= 0) {

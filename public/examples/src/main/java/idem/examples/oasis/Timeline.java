@@ -16,7 +16,7 @@ record Timeline(long[] eventIds, int years, List<Occurrence> occurrences, List<D
 
     static Timeline read(Input input, Model model, int years) {
         List<Occurrence> occurrences = new ArrayList<>();
-        Csv rows = Csv.open(input, "model/occurrence.csv");
+        Csv rows = Tables.openFilled(input, "model/occurrence.csv");
         while (rows.next()) {
             int year = rows.integer("period_no", 1, Integer.MAX_VALUE);
             if (year > years) {
