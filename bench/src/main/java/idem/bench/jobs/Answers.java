@@ -11,7 +11,6 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Expected;
 import idem.workloads.PlainLoop;
-import idem.workloads.Size;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -51,8 +50,7 @@ public record Answers(Path folder, String referenceBuild, String plainBuild) {
         return new Answers(home.resolve("idem-bench"));
     }
 
-    static Answer forSeedOne(Size size) {
-        Expected expected = Expected.forSeedOne(size);
+    static Answer from(Expected expected) {
         return new Answer(null, expected.results(), expected.sha256(), MAIN_JOB_METHODS, expected.requests(), null);
     }
 

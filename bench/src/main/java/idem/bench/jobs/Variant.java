@@ -11,8 +11,8 @@ import java.util.Map;
  */
 public record Variant(long seed, Map<String, String> changes, int everyNth) {
 
-    /** Says whether the main job's answer to it is on record. */
-    boolean isStandard() {
-        return seed == 1 && changes.isEmpty() && everyNth == 1;
+    /** Says whether the input is exactly what the generator writes for its seed. */
+    boolean isAsGenerated() {
+        return changes.isEmpty() && everyNth == 1;
     }
 }

@@ -15,6 +15,7 @@ import idem.examples.turnover.Turnover;
 import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
 import idem.examples.turns.Ring;
+import idem.workloads.Expected;
 import idem.workloads.Generator;
 import idem.workloads.Size;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +40,8 @@ public enum Workload {
     FLOOD(Size.FLOOD),
     NIGHT(Size.NIGHT),
     TENFOLD(Size.TENFOLD),
+    MILLION_SHORT(Size.MILLION_SHORT),
+    MILLION(Size.MILLION),
     TREE(Tree.class, "root", "report", "below,30000000", "leaf,1000"),
     STENCIL(Stencil.class, "cell-0-0", "observer", "width,64", "height,64", "steps,2000", "report_every,50"),
     TALLY(Tally.class, "till-0", "ledger", "senders,64", "requests,40000000", "state_mib,64", "reports,400"),
@@ -113,12 +117,13 @@ public enum Workload {
         if (size == null) {
             return answers.ofReference(job);
         }
-        return variant.isStandard() ? Answers.forSeedOne(size) : answers.ofPlainLoop(job.input());
+        Optional<Expected> recorded = Expected.recorded(size, variant.seed()).filter(_ -> variant.isAsGenerated());
+        return recorded.isPresent() ? Answers.from(recorded.get()) : answers.ofPlainLoop(job.input());
     }
 
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     private static void keepEvery(int step, Path policies) throws IOException {

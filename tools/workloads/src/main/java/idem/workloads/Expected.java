@@ -4,10 +4,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * What the main job gives for seed 1: the table at the end of {@code docs/catloss.md}.
+ * What the main job gives for the recorded seeds: the table at the end of {@code docs/catloss.md}.
  *
  * @param requests the events, strikes, assessments and claims together
  * @param results how many files are published
@@ -28,7 +29,27 @@ public record Expected(long requests, int results, String sha256) {
                 new Expected(2_109_635_991, 402, "a9a0a7225bd1743af2841f0e6cc320e5edd79bf3e701e79304cc0ab3f40bc2ba");
             case TENFOLD ->
                 new Expected(22_032_246_733L, 402, "af7634e8067843a75fc18618dc3521892314e2d0cd927468943aedcf642edd0b");
+            case MILLION_SHORT ->
+                new Expected(10_131_198_727L, 42, "4bc66744809373d4c0a9bdc9bfc693126245ba1b34550ebf02c59c2bb7fb0af6");
+            case MILLION ->
+                new Expected(101_341_068_402L, 402, "0e4e87354d9bac810af12e4bb5ebe644deee5319c7a5d5b0ab1aac61815f3405");
         };
+    }
+
+    /** Every size is recorded for seed 1. The two that the plain loop takes longest over are recorded for seed 2 as well. */
+    public static Optional<Expected> recorded(Size size, long seed) {
+        if (seed == 1) {
+            return Optional.of(forSeedOne(size));
+        }
+        if (seed == 2 && size == Size.MILLION_SHORT) {
+            return Optional.of(new Expected(
+                    10_117_735_554L, 42, "5da97aebf61f57fdf93793329bb3ebc6149c9713f05e1894badca5dafc480121"));
+        }
+        if (seed == 2 && size == Size.MILLION) {
+            return Optional.of(new Expected(
+                    101_162_823_080L, 402, "0e4e99ca041a1d33669eeb353d02d883008572c98400b282d21b44a938a55bb8"));
+        }
+        return Optional.empty();
     }
 
     /** Hashes all results, joined in the order of their names. */

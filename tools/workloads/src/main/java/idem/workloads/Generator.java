@@ -18,6 +18,8 @@ public final class Generator {
     private static final int PERILS = 8;
     private static final int STEPS_PER_UNIT = 10_000;
 
+    private static final double MOST_SURGE_SCALE = 1e13;
+
     private final Size size;
     private final Size.Portfolio portfolio;
     private final Random random;
@@ -109,7 +111,7 @@ public final class Generator {
                 List.of("samples", size.samples),
                 List.of("perils", PERILS),
                 List.of("regions", portfolio.regions),
-                List.of("surge_scale", (long) surgeScale));
+                List.of("surge_scale", (long) Math.min(surgeScale, MOST_SURGE_SCALE)));
         table("settings.csv", "key,value", rows.size(), rows::get);
     }
 

@@ -9,12 +9,15 @@ public enum Size {
     EVENING(Portfolio.WHOLE, 10_000, 115_000, 10_000),
     FLOOD(Portfolio.WHOLE, 100_000, 1_150_000, 4),
     NIGHT(Portfolio.WHOLE, 100_000, 1_150_000, 10_000),
-    TENFOLD(Portfolio.TENFOLD, 100_000, 11_500_000, 4);
+    TENFOLD(Portfolio.TENFOLD, 100_000, 11_500_000, 4),
+    MILLION_SHORT(Portfolio.MILLION, 10_000, 1_150_000, 100),
+    MILLION(Portfolio.MILLION, 100_000, 11_500_000, 100);
 
     enum Portfolio {
         SMALL(20, 950, 20, 120, 50),
         WHOLE(600, 38_990, 400, 1_000, 250),
-        TENFOLD(6_000, 389_990, 4_000, 1_000, 250);
+        TENFOLD(6_000, 389_990, 4_000, 1_000, 250),
+        MILLION(15_000, 1_000_000, 7_000, 5_000, 250);
 
         final int regions;
         final int policies;
@@ -45,6 +48,6 @@ public enum Size {
 
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

@@ -10,7 +10,7 @@ record Settings(long seed, int years, int yearsPerPeriod, int samples, int peril
     /** The largest decimal allowed in any input file. */
     static final double MAX_NUMBER = 1e12;
 
-    /** The one exception, since the size tenfold has a scale of 2.875e12. */
+    /** The one exception, since the largest sizes need it. */
     private static final double MAX_SURGE_SCALE = 1e13;
 
     private static final int MAX_PERIODS = 100_000;
