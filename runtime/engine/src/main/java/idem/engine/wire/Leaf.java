@@ -112,7 +112,12 @@ enum Leaf implements Shape {
 
     @Override
     public boolean isAbsent(Object value) {
-        return Objects.deepEquals(value, absent());
+        return switch (this) {
+            case BOOLEAN -> !(Boolean) value;
+            case BYTE, SHORT, INT, LONG -> ((Number) value).longValue() == 0;
+            case STRING -> ((String) value).isEmpty();
+            case CHAR, FLOAT, DOUBLE, BYTES, INTS, LONGS -> Objects.deepEquals(value, absent());
+        };
     }
 
     private static int readInt(ByteSource in) {
