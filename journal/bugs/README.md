@@ -80,6 +80,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
+- [jdk-supertype-called-missing](jdk-supertype-called-missing.md): A class of the JDK was said to be missing from the jar.
 - [jit-clones-without-the-fields](jit-clones-without-the-fields.md): A clone had garbage in its fields.
 - [jit-compresses-the-sign-bit-wrongly](jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-folds-a-range-test-wrongly](jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
