@@ -5,6 +5,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## Programs
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
+- [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
 - [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
@@ -115,7 +116,6 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-reviews-scripts](the-reviews-scripts.md): what the scripts of the 124 bugs say after the last fixes.
 - [promises-at-e9113150](promises-at-e9113150.md): the same after the last fixes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
-- [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).

@@ -20,6 +20,10 @@ its row, since a file is no longer read twice.
 **A trap.** `columns().contains("x")` asks for the exact spelling. A header in capitals used to be refused for its other columns, and now such a program would
 pass over its optional column. `has` matches as the accessors do, and the changelog names the step.
 
+**Result.** Of 484 variants of the 16 files of `catloss` and `oasis` that should keep their result, none gave another. 94 were refused. 43 of those were `oasis`'s
+own doing: it named no columns to `open`, and took a name in capitals for an unknown table. The other 51 name their line and value: a code fence (16), a row of units (11) or
+totals (7), full-width characters (11), a misspelt key (2), and a thousand that could be one (4).
+
 **Gzip** is unpacked into pieces of 256 KiB, so only the heap limits it. Unpacking as the cursor moves would need the inflater's state in checkpoints, and
 zlib keeps that outside the heap. It would also find damage only after the rows had been used.
 
