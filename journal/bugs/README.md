@@ -137,6 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [new-index-is-taken-for-lost](new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
+- [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
@@ -248,6 +249,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stall-waits-for-a-quiet-run](stall-waits-for-a-quiet-run.md): A stall of flow control lasted for as long as any other object worked.
 - [status-drops-queued-requests](status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
+- [status-json-zeroes-a-finished-run](status-json-zeroes-a-finished-run.md): `status --json` gave a finished run 0 objects and 0 requests.
 - [steady-delay-stops-the-cluster](steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
 - [strangers-use-up-the-descriptors](strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
 - [stream-ignores-credit](stream-ignores-credit.md): Requests from a stream were never held back.
@@ -285,12 +287,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-then-recover-in-a-copy-founds-again](up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
+- [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [verify-fills-the-heap-with-late-allocation](verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run started too much work if that took its memory late, or too little.
 - [verify-gives-up-10-s-after-a-hog](verify-gives-up-10-s-after-a-hog.md): `verify` of a stopped run gave up ten seconds after any object ran out of memory.
 - [verify-hangs-on-a-stall-beside-work](verify-hangs-on-a-stall-beside-work.md): `verify` of a stopped run never ended if a queue was full beside an endless object.
 - [verify-ignores-the-programs-name](verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
 - [verify-of-a-stopped-run-fills-the-heap](verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
+- [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.

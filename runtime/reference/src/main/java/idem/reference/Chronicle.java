@@ -60,7 +60,12 @@ final class Chronicle {
         }
         if (tracer != null) {
             tracer.accept(new Served(
-                    served, request.senderName(), request.type().method().getName(), before, hash));
+                    served,
+                    request.senderName(),
+                    request.type().method().getName(),
+                    request.type().hasFuture(),
+                    before,
+                    hash));
         }
     }
 

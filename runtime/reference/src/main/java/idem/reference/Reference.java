@@ -26,7 +26,7 @@ public final class Reference {
      * @param hashBefore the history's hash until then, which includes the reply to the request before
      * @param hash the same once this request had been added
      */
-    public record Served(long number, String sender, String method, long hashBefore, long hash) {}
+    public record Served(long number, String sender, String method, boolean hasFuture, long hashBefore, long hash) {}
 
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();

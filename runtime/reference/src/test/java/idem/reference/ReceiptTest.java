@@ -57,8 +57,8 @@ class ReceiptTest {
                 7);
         assertThat(trace)
                 .containsExactly(
-                        new Served(1, "right", "add", 0, afterFirst),
-                        new Served(2, "left", "add", fold(65_536, 4, -2, 5L << 32 | 19, 4), afterSecond));
+                        new Served(1, "right", "add", true, 0, afterFirst),
+                        new Served(2, "left", "add", true, fold(65_536, 4, -2, 5L << 32 | 19, 4), afterSecond));
         assertThat(adder.milestones())
                 .containsExactly(
                         (byte) (afterFirst >> 56), (byte) (afterFirst >> 48), (byte) (afterSecond >> 56), (byte)

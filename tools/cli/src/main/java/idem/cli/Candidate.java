@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cli.manifest.Provenance;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.store.Sha256;
+import idem.cluster.transport.Build;
 import idem.verifier.program.CheckedProgram;
 import java.util.Arrays;
 import java.util.Map;
@@ -33,6 +34,7 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, St
                 Sha256.of(jar),
                 Sha256.ofAll(program.classes().values()),
                 Runtime.version().toString(),
+                Build.describe(),
                 inputHashes);
     }
 

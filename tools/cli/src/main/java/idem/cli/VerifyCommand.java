@@ -5,7 +5,8 @@ import idem.cli.manifest.Divergence;
 import idem.cli.manifest.HashedInput;
 import idem.cli.manifest.Hashes;
 import idem.cli.manifest.Manifest;
-import idem.cli.manifest.Provenance;
+import idem.cli.manifest.ProgramMatch;
+import idem.cli.manifest.Suspects;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.Table;
@@ -66,6 +67,7 @@ final class VerifyCommand extends Subcommand {
 
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
+    private boolean isJudgedByResults;
 
     @Override
     public Integer call() {
@@ -76,21 +78,23 @@ final class VerifyCommand extends Subcommand {
             report(Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
         }
         Candidate candidate = Candidate.of(program);
-        compare(recorded.provenance(), candidate.provenance());
+        var match = new ProgramMatch(recorded.provenance(), candidate.provenance());
+        report(match.differences());
+        match.notes().forEach(note -> stderr().println(Table.printable("note: " + note)));
 
         Account account = recorded.account();
         if (account == null) {
             compareSaved(recorded.results(), candidate.program());
         } else {
-            compareAll(recorded.results(), account, candidate.program());
+            compareAll(recorded.results(), account, candidate.program(), match);
         }
         json.print(
                 conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
-                verdict.put("differences", differences));
+                verdict.put("notes", match.notes()).put("differences", differences));
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 
-    private void compareAll(Map<String, String> saved, Account account, CheckedProgram checked) {
+    private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
         Map<String, String> published = new TreeMap<>();
         Outcome outcome = Reference.run(checked, (name, content) -> published.put(name, Sha256.of(content)));
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
@@ -98,9 +102,25 @@ final class VerifyCommand extends Subcommand {
         report(Hashes.differences("result", saved, published, "the reference's run"));
         List<int[]> senders =
                 checked.objects().stream().map(WiredObject::senders).toList();
-        report(account.differencesFrom(repeated));
-        Divergence.first(account, repeated, senders).ifPresent(this::explain);
-        verdict.put("identical", differences.isEmpty()).put("complete", true).put("receipt", repeated.receipt());
+        Account account = match.isOtherBuild() ? recorded.wordedLike(repeated) : recorded;
+        List<String> inAccount = account.differencesFrom(repeated);
+        var suspects = new Suspects(account, repeated, senders);
+        isJudgedByResults = match.isChangedExample() && (suspects.count() > 0 || !inAccount.isEmpty());
+        if (!isJudgedByResults) {
+            report(inAccount);
+            if (suspects.count() > 0) {
+                explain(suspects);
+            }
+        } else if (account.troubles().isEmpty() != outcome.succeeded()) {
+            report(List.of(
+                    outcome.succeeded()
+                            ? "the run failed, but the reference's succeeds"
+                            : "the run succeeded, but the reference's fails: "
+                                    + outcome.report().getFirst()));
+        }
+        verdict.put("identical", differences.isEmpty() && !isJudgedByResults)
+                .put("complete", true)
+                .put("receipt", repeated.receipt());
         Ending.withThrown(verdict, outcome.thrown());
     }
 
@@ -164,45 +184,32 @@ final class VerifyCommand extends Subcommand {
         return Optional.of(published);
     }
 
-    private void compare(Provenance recorded, Provenance given) {
-        boolean renamed = !recorded.name().equals(given.name());
-        boolean example = given.jarSha256().equals(Sha256.of(new byte[0]));
-        if (!recorded.jarSha256().equals(given.jarSha256())) {
-            report(List.of("the program " + given.name() + " is not the " + recorded.name() + " in the manifest"
-                    + (recorded.codeSha256().equals(given.codeSha256()) ? ", although its classes are the same" : "")));
-        } else if (!recorded.codeSha256().equals(given.codeSha256())) {
-            report(List.of("the classes of " + given.name() + " are not those of the " + recorded.name()
-                    + " in the manifest: it is another example, or a library or the version of Idem has changed"));
-        } else if (renamed && example) {
-            report(List.of("the program " + given.name() + " is not the " + recorded.name() + " in the manifest"));
-        } else if (renamed) {
-            stderr().println(Table.printable("note: the manifest calls the program " + recorded.name()));
-        }
-        if (!recorded.jdk().equals(given.jdk())) {
-            stderr().println(Table.printable(
-                    "note: the run used JDK " + recorded.jdk() + ", and this is " + given.jdk()));
-        }
-    }
-
-    /** Runs the reference once more, now that it is known which object's requests are worth a look. */
-    private void explain(Divergence divergence) {
-        stderr().println("running the reference again, to trace " + Table.printable(divergence.object()));
-        new Reference(program.check())
-                .tracing(divergence.id(), divergence::observe)
-                .run((_, _) -> {});
-        report(divergence.describe());
-        verdict.put("object", divergence.object())
-                .put("first_request", divergence.firstRequest())
-                .put("last_request", divergence.lastRequest());
+    /** Runs the reference once more, now that it is known which objects' requests are worth a look. */
+    private void explain(Suspects suspects) {
+        stderr().println("running the reference again, to trace the objects that differ (" + suspects.count() + ")");
+        Suspects.Finding finding = suspects.trace(new Reference(program.check()));
+        report(finding.describe());
+        verdict.put("object", finding.first().object())
+                .put("first_request", finding.first().firstRequest())
+                .put("last_request", finding.first().lastRequest())
+                .put(
+                        "other_candidates",
+                        finding.alternatives().stream().map(Divergence::object).toList());
     }
 
     private List<String> conclusion(Manifest recorded) {
         Account account = recorded.account();
         if (!differences.isEmpty()) {
-            return List.of("different: the reference does not confirm this record of " + program.name());
+            return List.of("different: the reference does not confirm this record of " + program.name()
+                    + (isJudgedByResults ? "; the example has changed since the run" : ""));
         }
-        String checked = "the program, the input and "
-                + (results == null ? "the hashes of the results" : "the results in " + results);
+        String hashes = results == null ? "the hashes of the results" : "the results in " + results;
+        if (isJudgedByResults) {
+            return List.of("same results: the example " + program.name()
+                    + " has changed since the run, so its objects' histories can't be compared; the reference confirms the input and "
+                    + hashes);
+        }
+        String checked = "the program, the input and " + hashes;
         if (account == null) {
             return List.of("incomplete: the run had not finished, so only the "
                     + recorded.results().size() + " that it had saved were compared; the reference confirms "

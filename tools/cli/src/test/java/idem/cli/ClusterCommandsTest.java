@@ -67,6 +67,9 @@ class ClusterCommandsTest {
             assertThat(succeed("status", "--cluster", cluster)).contains("nodes are live", "tally: running");
             assertThat(succeed("cancel", "--cluster", cluster)).contains("tally: cancelled");
             succeed("submit", "hello", "--cluster", cluster, "--out", folder.resolve("first"));
+            assertThat(succeed("status", 2, "--cluster", cluster, "--json"))
+                    .contains("\"phase\":\"finished\"", "\"objects\":2,\"requests\":2")
+                    .doesNotContain("\"objects\":0", "\"requests\":0");
 
             assertThat(succeed("cluster", "down", "--cluster", cluster)).contains("stopped: 3");
             assertFails(1, ": Connection refused); start it", "status", "--cluster", cluster);
@@ -147,7 +150,8 @@ class ClusterCommandsTest {
 
     @Test
     void theVersionNamesTheBuildAndTheJdk() {
-        assertThat(succeed("--version")).matches("Idem [\\d.]+\\+\\p{XDigit}{12} on JDK 25[\\d.]*\\R");
+        assertThat(succeed("--version"))
+                .matches("Idem [\\d.]+\\+\\p{XDigit}{12} on JDK 25[\\d.]* with time zones .+\\R");
     }
 
     private static List<String> commandOfANode(String json) {

@@ -93,20 +93,20 @@ class TrueRecordsTest {
     @Test
     void aManifestCanGoIntoAPipe() throws Exception {
         Shell ran = inAProcess("idem reference hello --out out --manifest /dev/stdout | cat");
-        assertThat(ran.output()).startsWith("idem-manifest 1").contains("hello is done");
+        assertThat(ran.output()).startsWith("idem-manifest 2").contains("hello is done");
     }
 
     @Test
     void aManifestThatIsRedirectedWithTheSummaryStaysWhole() throws Exception {
         Shell ran = inAProcess("idem reference hello --out out --manifest /dev/stdout >both && cat both");
-        assertThat(ran.output()).startsWith("idem-manifest 1").contains("\nend\nhello is done");
+        assertThat(ran.output()).startsWith("idem-manifest 2").contains("\nend\nhello is done");
     }
 
     @Test
     void aManifestThatIsRedirectedWithTheErrorsStaysWhole() throws Exception {
         Files.writeString(input.resolve("halt"), "");
         inAProcess("idem reference echo.jar --input input --out out --manifest /dev/stderr 2>both");
-        assertThat(folder.resolve("both")).content().containsSubsequence("idem-manifest 1", "\nend\n", "halted");
+        assertThat(folder.resolve("both")).content().containsSubsequence("idem-manifest 2", "\nend\n", "halted");
     }
 
     @Test

@@ -22,7 +22,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /**
- * Names the code that this process runs. Another build may write other bytes, or read a checkpoint another way.
+ * Names the code that this process runs, and the JDK's data. Another build may write other bytes, or read a checkpoint another way.
  *
  * <p>The hash is of the files of the four modules that take part in a run, whether they are in jars or in folders. It
  * guards against mistakes only, so it is made from the checksums that a jar already lists, without unpacking it.
@@ -34,13 +34,16 @@ public final class Build {
     /** The version, a plus sign, and the hash. */
     static final String IDEM = identify();
 
+    /** What of the JDK may differ within one version. */
+    static final String DATA = JdkData.describe();
+
     private static final int HASH_DIGITS = 12;
 
     private Build() {}
 
     /** Returns a line that is equal in two processes if, and only if, they may work on the same run. */
     public static String describe() {
-        return "Idem " + IDEM + " on JDK " + JDK;
+        return "Idem " + IDEM + " on JDK " + JDK + " with " + DATA;
     }
 
     /** Hashes the whole of each module that holds one of {@code types}. */

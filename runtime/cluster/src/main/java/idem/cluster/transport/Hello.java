@@ -3,6 +3,8 @@ package idem.cluster.transport;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * The first frame in each direction. The dialler speaks first. Without TLS, a {@link Challenge} stands in for the id.
  *
  * <pre>
- * UTF-8 lines: cluster id | JDK version | Idem's build | lane | life | address, or "client" | era | "tentative", if it is
+ * UTF-8 lines: cluster id | JDK version | Idem's build, " with ", the JDK's data | lane | life | address, or "client" | era | "tentative", if it is
  * </pre>
  *
  * @param tentative whether the node has yet to join a control group in its era, which may then never have had one
  */
-record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era, boolean tentative) {
+record Hello(String cluster, String jdk, String build, String data, Lane lane, Peer peer, Era era, boolean tentative) {
     static final int MAX_BYTES = 1024;
 
     /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
@@ -24,8 +26,11 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
     private static final String CLIENT = "client";
     private static final String TENTATIVE = "tentative";
 
+    /** The data share the build's line, so that a build that does not know of them can still say what is wrong. */
+    private static final String WITH = " with ";
+
     Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
-        this(cluster, jdk, build, lane, peer, era, false);
+        this(cluster, jdk, build, Build.DATA, lane, peer, era, false);
     }
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
@@ -40,20 +45,22 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
         }
         try {
             Peer peer = new Peer(lines[5].equals(CLIENT) ? null : Address.parse(lines[5]), Long.parseLong(lines[4]));
+            String[] build = lines[2].split(WITH, 2);
+            String data = build.length == 2 ? build[1] : "";
             return new Hello(
-                    lines[0], lines[1], lines[2], Lane.valueOf(lines[3]), peer, Era.parse(lines[6]), tentative);
+                    lines[0], lines[1], build[0], data, Lane.valueOf(lines[3]), peer, Era.parse(lines[6]), tentative);
         } catch (IllegalArgumentException e) {
             throw new ProtocolException("a greeting is malformed");
         }
     }
 
     Hello withCluster(String other) {
-        return new Hello(other, jdk, build, lane, peer, era, tentative);
+        return new Hello(other, jdk, build, data, lane, peer, era, tentative);
     }
 
     /** No node is in an era before the first, so nobody needs to be told of that one. */
     Hello asTentative() {
-        return new Hello(cluster, jdk, build, lane, peer, era, !era.equals(Era.FIRST));
+        return new Hello(cluster, jdk, build, data, lane, peer, era, !era.equals(Era.FIRST));
     }
 
     Frame toFrame() {
@@ -61,7 +68,7 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
         String life = Long.toString(peer.life());
         return Frame.ofHandshake(
                 Frame.Kind.HELLO,
-                String.join("\n", cluster, jdk, build, lane.name(), life, address, era.toString())
+                String.join("\n", cluster, jdk, build + WITH + data, lane.name(), life, address, era.toString())
                         + (tentative ? "\n" + TENTATIVE : ""));
     }
 
@@ -84,10 +91,21 @@ record Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era
             return OTHER_BUILD + "Idem " + build + ", not " + other.build
                     + "; use the same build everywhere (see `idem --version`)";
         }
+        if (!data.equals(other.data)) {
+            return OTHER_BUILD + "a JDK with " + partsOf(data, other.data) + ", not " + partsOf(other.data, data)
+                    + ", which could change a result; install the same JDK and the same data for it everywhere"
+                    + " (see `idem --version`)";
+        }
         if (peer.address() != null && other.peer.address() == null && other.era.isAfter(era)) {
             return "it has not followed the recovery that the cluster's folder names; start the recovered nodes, or if"
                     + " they are lost, see `idem cluster recover`";
         }
         return null;
+    }
+
+    private static String partsOf(String data, String butNotOf) {
+        List<String> parts = new ArrayList<>(List.of(data.split(JdkData.SEPARATOR)));
+        parts.removeAll(List.of(butNotOf.split(JdkData.SEPARATOR)));
+        return parts.isEmpty() ? "nothing added" : String.join(" and ", parts);
     }
 }

@@ -18,7 +18,12 @@ public record Account(String receipt, List<History> histories, Children children
         return new Account(outcome.receipt(), outcome.histories(), outcome.children(), outcome.report());
     }
 
-    /** Lists how this record differs from the reference's, but for wired objects' histories: see {@link Divergence}. */
+    /** Returns another build's account with its troubles as this build lists them, where they are the reference's. */
+    public Account wordedLike(Account reference) {
+        return new Account(receipt, histories, children, Troubles.reworded(troubles, reference.troubles));
+    }
+
+    /** Lists how this record differs from the reference's, but for wired objects' histories: see {@link Suspects}. */
     public List<String> differencesFrom(Account reference) {
         List<String> lines = new ArrayList<>();
         if (!receipt.equals(reference.receipt)) {

@@ -36,7 +36,13 @@ public record Manifest(
         saved.forEach(result -> results.put(result.name(), result.blob().sha256()));
         return new Manifest(
                 identity,
-                new Provenance(origin.name(), origin.jar().sha256(), origin.codeSha256(), origin.jdk(), inputHashes),
+                new Provenance(
+                        origin.name(),
+                        origin.jar().sha256(),
+                        origin.codeSha256(),
+                        origin.jdk(),
+                        origin.build(),
+                        inputHashes),
                 results,
                 outcome == null ? null : Account.of(outcome));
     }

@@ -17,10 +17,11 @@ import java.util.TreeMap;
 // UTF-8 lines in this order, with one space between fields. The last field is the rest of the line; in it, backslashes
 // and control characters are written as Unicode escapes are in Java.
 //
-//   idem-manifest 1
+//   idem-manifest 2
 //   run IDENTITY                             only for a run on a cluster
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
+//   idem BUILD                               the rest of the line of `idem --version`; format 1 lacks it
 //   input SHA256 NAME                        for each input file
 //   result SHA256 NAME                       for each result
 //   receipt SHA256                           from here to the objects, only if the run finished
@@ -31,7 +32,9 @@ import java.util.TreeMap;
 /** A manifest as text that a person can read, and compare with {@code diff} and {@code sha256sum}. */
 public final class ManifestText {
     private static final String HEADER = "idem-manifest";
-    private static final String VERSION = "1";
+    private static final String VERSION = "2";
+    private static final String WITHOUT_BUILD = "1";
+    private static final String IDEM = "Idem ";
     private static final HexFormat HEX = HexFormat.of();
 
     private final String file;
@@ -52,6 +55,7 @@ public final class ManifestText {
         }
         lines.add("program " + from.jarSha256() + " " + from.codeSha256() + " " + escape(from.name()));
         lines.add("jdk " + escape(from.jdk()));
+        lines.add("idem " + escape(from.build().replaceFirst("^" + IDEM, "")));
         from.inputs().forEach((name, hash) -> lines.add("input " + hash + " " + escape(name)));
         manifest.results().forEach((name, hash) -> lines.add("result " + hash + " " + escape(name)));
         Account account = manifest.account();
@@ -89,13 +93,16 @@ public final class ManifestText {
     }
 
     private Manifest manifest() {
-        if (!take(HEADER, 1)[0].equals(VERSION)) {
+        String version = take(HEADER, 1)[0];
+        if (!version.equals(VERSION) && !version.equals(WITHOUT_BUILD)) {
             throw new InvalidInputException(
-                    file, "is in another version's format; verify it with the Idem that wrote it");
+                    file, "is in a later version's format; verify it with that version of Idem, or a later one");
         }
         String identity = isNext("run") ? take("run", 1)[0] : null;
         String[] program = take("program", 3);
-        Provenance provenance = new Provenance(program[2], program[0], program[1], take("jdk", 1)[0], hashes("input"));
+        String jdk = take("jdk", 1)[0];
+        String build = version.equals(WITHOUT_BUILD) ? "" : IDEM + take("idem", 1)[0];
+        Provenance provenance = new Provenance(program[2], program[0], program[1], jdk, build, hashes("input"));
         Manifest manifest = new Manifest(identity, provenance, hashes("result"), isNext("receipt") ? account() : null);
         if (!lines.subList(read, lines.size()).equals(List.of("end"))) {
             throw invalid(read + 1, "expected the last line, \"end\"");

@@ -8,9 +8,11 @@ import java.util.TreeMap;
  *
  * @param jarSha256 of the jar as given; for a bundled example, of no bytes
  * @param codeSha256 of the classes that passed the check
+ * @param build the line of {@code idem --version}, or empty if the manifest is too old to have it
  * @param inputs the SHA-256 of each input file, by its name
  */
-public record Provenance(String name, String jarSha256, String codeSha256, String jdk, Map<String, String> inputs) {
+public record Provenance(
+        String name, String jarSha256, String codeSha256, String jdk, String build, Map<String, String> inputs) {
     public Provenance {
         inputs = new TreeMap<>(inputs);
     }

@@ -10,7 +10,7 @@ import java.util.List;
 final class Upstream {
     private final List<List<Integer>> receivers = new ArrayList<>();
 
-    /** Takes each object's senders, by id. */
+    /** Takes, by id, those that may have sent each object something different. */
     Upstream(List<int[]> senders) {
         senders.forEach(_ -> receivers.add(new ArrayList<>()));
         for (int id = 0; id < senders.size(); id++) {

@@ -92,16 +92,19 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 run.error().isEmpty() ? "" : ": " + Table.printable(run.error()));
     }
 
+    /** Only a running run has live counts. Those of a finished one are in its {@link Ending}. */
     public static Json json(RunStatus run) {
-        return new Json()
+        Json json = new Json()
                 .put("run", run.id())
                 .put("identity", run.identity())
                 .put("name", run.origin().name())
                 .put("phase", word(run.verdict()))
-                .put("submitted_ms", run.origin().submittedAtMillis())
-                .put("objects", run.progress().objects())
-                .put("requests", run.progress().requests())
-                .put("results", run.results())
+                .put("submitted_ms", run.origin().submittedAtMillis());
+        if (run.phase() == Phase.RUNNING) {
+            json.put("objects", run.progress().objects())
+                    .put("requests", run.progress().requests());
+        }
+        return json.put("results", run.results())
                 .put("recoveries", run.recoveries())
                 .put("error", run.error());
     }
