@@ -86,6 +86,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-joins-the-wrong-strings](jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-loses-a-store-beside-an-allocation](jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.
 - [jit-loses-stores-beside-an-empty-text](jit-loses-stores-beside-an-empty-text.md): A loop lost its stores beside an empty array of the JDK's.
+- [jit-merges-two-comparisons](jit-merges-two-comparisons.md): A signed and an unsigned test of one pair were merged.
+- [jit-misses-a-counters-wrap](jit-misses-a-counters-wrap.md): A masked loop counter lost its mask.
 - [jit-reads-a-copy-wrongly](jit-reads-a-copy-wrongly.md): A fresh copy of an array showed a later store.
 - [jit-reads-an-array-after-it-has-changed](jit-reads-an-array-after-it-has-changed.md): A hash, a comparison or a copy of an array saw a later store.
 - [jit-restores-a-copy-wrongly](jit-restores-a-copy-wrongly.md): A copy of an array took on a later change of its original.

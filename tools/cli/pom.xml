@@ -30,6 +30,25 @@
         <configuration><outputDirectory>${idem.lib}</outputDirectory></configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>options-for-the-launcher</id>
+            <phase>package</phase>
+            <goals><goal>copy-resources</goal></goals>
+            <configuration>
+              <outputDirectory>${idem.lib}</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>../../runtime/verifier/src/main/resources/idem/verifier</directory>
+                  <includes><include>jvm.options</include></includes>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>

@@ -1,15 +1,9 @@
 package idem.reference;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import static idem.reference.HotJvm.assertAnswer;
 
 import idem.corpus.Scenario;
-import idem.verifier.JvmSettings;
-import idem.verifier.MemoryInput;
-import idem.verifier.ProgramSource;
-import idem.verifier.Verifier;
 import java.lang.reflect.Array;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,9 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** Plain Java 25 gets these wrong once they are hot, so each repeats its work until it is. */
 class MiscompiledTest {
-    /** With this property a scenario is not rewritten, like the code of the JDK and of the engine. */
-    private static final String AS_IT_IS = "asItIs";
-
     public static final class Hot extends Scenario {
         @Override
         public Object compute() {
@@ -615,7 +606,7 @@ class MiscompiledTest {
 
     @Test
     void aChoiceBetweenNewObjectsLosesNoStore() throws Exception {
-        assertAnswer(HotMerges.class, "0 wrong", "-D" + AS_IT_IS + "=true");
+        assertAnswer(HotMerges.class, "0 wrong", HotJvm.NOT_REWRITTEN);
     }
 
     @Test
@@ -646,39 +637,5 @@ class MiscompiledTest {
     @Test
     void aReadOfBytesBetweenTwoStoresSeesOnlyTheFirst() throws Exception {
         assertAnswer(HotBytes.class, "[0, 0]", "-XX:+UseSerialGC");
-    }
-
-    private static void assertAnswer(Class<? extends Scenario> program, String answer, String... options)
-            throws Exception {
-        List<String> command = new ArrayList<>(
-                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        command.addAll(List.of(options));
-        command.addAll(List.of(
-                "-Xmx128m",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:CompileCommand=quiet",
-                "-XX:CompileCommand=BackgroundCompilation,*Hot*::*,false",
-                "-cp",
-                System.getProperty("java.class.path"),
-                MiscompiledTest.class.getName(),
-                program.getName()));
-        Process jvm = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-
-        assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).isEqualTo(answer);
-        assertThat(jvm.waitFor()).isZero();
-    }
-
-    public static void main(String[] arguments) throws Exception {
-        Class<? extends Scenario> program = Class.forName(arguments[0]).asSubclass(Scenario.class);
-        if (Boolean.getBoolean(AS_IT_IS)) {
-            JvmSettings.require();
-            System.out.print(program.getConstructor().newInstance().compute());
-            return;
-        }
-        Reference.run(
-                Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY),
-                (_, content) -> System.out.print(new String(content, UTF_8)));
     }
 }

@@ -1,34 +1,32 @@
 package idem.verifier;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import javax.management.JMException;
 import javax.management.JMRuntimeException;
 import javax.management.ObjectName;
 
 /**
- * The intrinsics that the optimizing compiler of Java 25 must not use. Each reads an array without saying so rightly, and
- * may then see a store that comes after it.
+ * Applies to a running JVM those of {@link JvmSettings#OPTIONS} that disable intrinsics of the optimizing compiler, or keep
+ * it from inlining methods.
  */
 final class Intrinsics {
-    private static final String UNSOUND = "_equalsB,_equalsC,_indexOfIL,_indexOfIU,_indexOfIUL,"
-            + "_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray";
+    private static final String DISABLE = "-XX:DisableIntrinsic=";
+    private static final String UNSOUND = String.join(",", JvmSettings.optionsAfter(DISABLE));
 
-    /**
-     * The JDK's own code may leave the arrays from these unused, with the harm that {@link idem.verifier.runtime.Allocations}
-     * describes, unless they are never inlined. The launcher says the same.
-     */
-    private static final String KEPT_APART =
-            "\"-java/util/*.toArray\", \"-java/lang/String.toCharArray\", \"-java/lang/String.getBytes\"";
+    /** The methods as a directive names them, such as {@code "-java/lang/String.getBytes"}. */
+    private static final String KEPT_APART = JvmSettings.optionsAfter("-XX:CompileCommand=dontinline,").stream()
+            .map(method -> "\"-" + method.replace('.', '/').replace("::", ".") + "\"")
+            .collect(Collectors.joining(", "));
 
     /** It needs {@code -XX:+UnlockDiagnosticVMOptions} in front of it. */
-    static final String OPTION = "-XX:DisableIntrinsic=" + UNSOUND;
+    static final String OPTION = DISABLE + UNSOUND;
 
     private static boolean off =
-            ManagementFactory.getRuntimeMXBean().getInputArguments().contains(OPTION) || lacksThatCompiler();
+            ManagementFactory.getRuntimeMXBean().getInputArguments().contains(OPTION) || !OptimizingCompiler.isOn();
 
     private Intrinsics() {}
 
@@ -45,12 +43,6 @@ final class Intrinsics {
         } catch (JMException | JMRuntimeException _) {
             return false;
         }
-    }
-
-    private static boolean lacksThatCompiler() {
-        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        return Boolean.parseBoolean(jvm.getVMOption("TieredCompilation").getValue())
-                && !jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
     }
 
     /**

@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import idem.verifier.classes.Table;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,32 +28,14 @@ public final class JvmSettings {
 
     private static final String ESCAPE_ANALYSIS = "DoEscapeAnalysis";
 
+    /** The options with which to start a JVM that is to run programs. */
+    public static final List<String> OPTIONS = List.copyOf(Table.rows(JvmSettings.class, "jvm.options"));
+
     /**
-     * The optimizations that are on by default and change results, each with the value that turns it off. Only the compiler
-     * reads them, so they are turned off here for whoever starts a JVM in the usual way.
+     * The optimizations that {@link #OPTIONS} turns off, each with the value that does so. Only the compiler reads them, so
+     * they are turned off here for whoever starts a JVM in the usual way.
      */
-    private static final Map<String, String> UNSOUND = Map.of(
-            // Hot code throws shared exceptions with no message, which the JDK quotes in its own.
-            "OmitStackTraceInFastThrow",
-            "false",
-            // Some loops go wrong in vectors, such as one that rotates a long by its counter. Kernels have their own.
-            "UseSuperWord",
-            "false",
-            // Two chains of appends are joined, and a test for null in the second is taken for the one in append.
-            "OptimizeStringConcat",
-            "false",
-            // A small object is cloned field by field, and its fields may be read before they are set.
-            "ArrayCopyLoadStoreMaxElem",
-            "0",
-            // An object that stays in its method is never made. Copies then read the wrong values, and stores get lost.
-            ESCAPE_ANALYSIS,
-            "false",
-            // Two branches that have never been taken are folded into one, which then resumes at the first.
-            "SplitIfBlocks",
-            "false",
-            // A new object that is only written to counts as unused. For the harm in that, see Allocations.
-            "ReduceFieldZeroing",
-            "false");
+    private static final Map<String, String> UNSOUND = unsound();
 
     /** The values that the JVM's flags must have. */
     public static final Map<String, String> FLAGS = withUnsound(Map.of(
@@ -81,6 +64,26 @@ public final class JvmSettings {
             throw new UnsuitableJvmException("this JVM's settings could change a program's results; start it "
                     + String.join(", and ", remedies));
         }
+    }
+
+    /** {@return the rest of each option that begins with {@code prefix}} */
+    static List<String> optionsAfter(String prefix) {
+        return OPTIONS.stream()
+                .filter(option -> option.startsWith(prefix))
+                .map(option -> option.substring(prefix.length()))
+                .toList();
+    }
+
+    private static Map<String, String> unsound() {
+        Map<String, String> flags = new TreeMap<>();
+        for (String flag : optionsAfter("-XX:")) {
+            if (flag.startsWith("-")) {
+                flags.put(flag.substring(1), "false");
+            } else if (flag.endsWith("=0")) {
+                flags.put(flag.substring(0, flag.indexOf('=')), "0");
+            }
+        }
+        return flags;
     }
 
     private static Map<String, String> withUnsound(Map<String, String> others) {

@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.cli.report.Json;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -14,8 +16,16 @@ final class JsonOption {
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean wanted;
 
+    private final Map<String, Object> added = new LinkedHashMap<>();
+
+    /** Adds a field to the summary that is printed later. */
+    void add(String name, Object value) {
+        added.put(name, value);
+    }
+
     /** Prints the summary in the form that was asked for. */
     void print(String text, Json json) {
+        added.forEach(json::put);
         command.commandLine().getOut().println(wanted ? json.toString() : text);
     }
 }

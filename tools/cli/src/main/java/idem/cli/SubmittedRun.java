@@ -79,7 +79,7 @@ final class SubmittedRun {
     Summary summary(End end) {
         RunStatus status = end.status();
         Outcome outcome = end.outcome();
-        String kept = status.results() == 0 ? "" : " (" + status.results() + " saved results stand)";
+        String kept = status.results() == 0 ? "" : " (saved results: " + status.results() + ")";
         if (status.phase() == Phase.FAILED) {
             throw CommandException.runFailed("run " + id + " failed: " + status.error() + kept);
         }

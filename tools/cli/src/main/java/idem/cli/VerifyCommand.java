@@ -56,6 +56,9 @@ final class VerifyCommand extends Subcommand {
     @Mixin
     private JsonOption json = new JsonOption();
 
+    @Mixin
+    private FastOption fast = new FastOption();
+
     /**
      * Catches a record from which results were withheld; there is no gain to measure. It is off since the true record
      * of a stopped run looks the same. Turn it on whenever a whole run is expected. See
@@ -84,6 +87,7 @@ final class VerifyCommand extends Subcommand {
         } else {
             compareAll(recorded.results(), account, candidate.program());
         }
+        fast.report(stderr(), json);
         json.print(
                 conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
                 verdict.put("differences", differences));

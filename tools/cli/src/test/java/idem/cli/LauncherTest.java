@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs a copy of {@code ./idem} among JDKs that only say which they are, so that the machine's own don't matter. */
 class LauncherTest {
@@ -19,7 +22,7 @@ class LauncherTest {
     @BeforeEach
     void copyTheLauncher() throws IOException {
         Files.createDirectories(root.resolve("scripts"));
-        Files.createDirectories(root.resolve("cli/target/lib"));
+        Files.createFile(Files.createDirectories(root.resolve("cli/target/lib")).resolve("jvm.options"));
         for (String script : new String[] {"idem", "scripts/find-jdk", "scripts/mvn"}) {
             Files.copy(Path.of("../..", script), root.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
         }
@@ -49,8 +52,37 @@ class LauncherTest {
     @Test
     void aCopyWithoutItsJarsSaysWhereToGetThem() throws Exception {
         jdk("jdks/good", "25");
+        Files.delete(root.resolve("cli/target/lib/jvm.options"));
         Files.delete(root.resolve("cli/target/lib"));
-        assertThat(refusal("")).contains("cli/target/lib is missing; copy it");
+        assertThat(refusal("")).contains("cli/target/lib is missing or incomplete; copy it");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ./idem verify a                     | false
+            ./idem reference a                  | false
+            ./idem verify a --fast              | true
+            ./idem reference --fast a           | true
+            ./idem run a                        | true
+            IDEM_C2=on ./idem submit a          | true
+            IDEM_C2=off ./idem submit a         | false
+            IDEM_C2=off ./idem run a            | false
+            IDEM_C2=off ./idem verify a --fast  | false
+            """)
+    void itChoosesTheCompiler(String line, boolean hasC2) throws Exception {
+        jdk("jdks/good", "25");
+        String started = launch("", line).output();
+        assertThat(started).contains("/cli/target/lib/jvm.options ", "IdemCommand");
+        assertThat(started.contains(OptimizingCompiler.OPTION_WITHOUT))
+                .as(started)
+                .isEqualTo(!hasC2);
+    }
+
+    @Test
+    void aMisspelledSwitchDoesNotLeaveTheCompilerOn() throws Exception {
+        jdk("jdks/good", "25");
+        assertThat(launch("", "IDEM_C2=no ./idem run a"))
+                .isEqualTo(new Shell(ExitCode.BAD_USAGE_OR_INPUT, "idem: IDEM_C2 must be on or off, not 'no'\n"));
     }
 
     private String refusal(String javaHome) throws Exception {
@@ -61,10 +93,14 @@ class LauncherTest {
     }
 
     private Shell launch(String javaHome) throws Exception {
+        return launch(javaHome, "./idem check 'a b'");
+    }
+
+    private Shell launch(String javaHome, String line) throws Exception {
         return Shell.run(
                 root,
                 Map.of("JAVA_HOME", javaHome, "IDEM_JDKS", root.resolve("jdks").toString()),
-                "./idem check 'a b'");
+                line);
     }
 
     private void jdk(String home, String version) throws IOException {

@@ -1,6 +1,8 @@
 package idem.cluster.local;
 
 import idem.cluster.node.Crowding;
+import idem.verifier.JvmSettings;
+import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,25 +29,6 @@ public final class NodeJvm {
     private static final int OWN_TOUCHED_MIB = 1792;
 
     private static final int LOCAL_TOUCHED_MIB = 320;
-
-    /** What the launcher gives every JVM. */
-    static final List<String> LAUNCHER = List.of(
-            "-XX:-OmitStackTraceInFastThrow",
-            "-XX:-UseSuperWord",
-            "-XX:-OptimizeStringConcat",
-            "-XX:ArrayCopyLoadStoreMaxElem=0",
-            "-XX:-DoEscapeAnalysis",
-            "-XX:-SplitIfBlocks",
-            "-XX:-ReduceFieldZeroing",
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:DisableIntrinsic=_equalsB,_equalsC,_indexOfIL,_indexOfIU,_indexOfIUL,"
-                    + "_vectorizedHashCode,_inflateStringC,_compressStringC,_encodeISOArray,_encodeAsciiArray",
-            "-XX:CompileCommand=quiet",
-            "-XX:CompileCommand=dontinline,java.util.*::toArray",
-            "-XX:CompileCommand=dontinline,java.lang.String::toCharArray",
-            "-XX:CompileCommand=dontinline,java.lang.String::getBytes",
-            "--sun-misc-unsafe-memory-access=allow",
-            "--enable-native-access=ALL-UNNAMED");
 
     private static final List<String> ALWAYS = List.of(
             // Making a method suspendable can take it over the size at which the JIT gives up.
@@ -86,7 +69,7 @@ public final class NodeJvm {
 
     private static final List<String> CROWDED = List.of(
             // There is too little work to repay the optimizing compiler.
-            "-XX:TieredStopAtLevel=1",
+            OptimizingCompiler.OPTION_WITHOUT,
             // The heap grows only for what stays alive.
             "-Xms16m",
             "-Xmn6m",
@@ -110,7 +93,7 @@ public final class NodeJvm {
 
     /** Returns the usual options, and then {@code chosen}, which override them. */
     static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
-        List<String> options = new ArrayList<>(LAUNCHER);
+        List<String> options = new ArrayList<>(JvmSettings.OPTIONS);
         options.addAll(ALWAYS);
         if (cores > 1) {
             options.add(SHARED_SNAPSHOTS);
@@ -137,6 +120,9 @@ public final class NodeJvm {
                     .ifPresent(cache -> options.addAll(cache.optionsToUse()));
         }
         options.addAll(chosen);
+        if (OptimizingCompiler.isSwitchedOff()) {
+            options.add(OptimizingCompiler.OPTION_WITHOUT);
+        }
         return options;
     }
 

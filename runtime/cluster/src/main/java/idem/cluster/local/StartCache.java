@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.verifier.JvmSettings;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -68,7 +69,7 @@ public final class StartCache {
     public List<String> javaToRecordClient(Path draft) {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp", classPath()));
-        command.addAll(NodeJvm.LAUNCHER);
+        command.addAll(JvmSettings.OPTIONS);
         command.addAll(portable(List.of(), "-XX:AOTCacheOutput=" + draft));
         return command;
     }

@@ -515,9 +515,8 @@ public final class Coordinator {
         }
         savedNames
                 .usurper(published.ordinals(), receipts.saved())
-                .map(name ->
-                        new RunCommand.Fail("a replay published " + name + " in place of one of the results that were"
-                                + " saved; those stand, but the program or a machine is not deterministic"))
+                .map(name -> new RunCommand.Fail("a replay published " + name
+                        + " in place of one of the results that were" + " saved" + RunState.EITHER_IS_WRONG))
                 .ifPresentOrElse(
                         fail -> attempt(() -> propose.apply(fail)), () -> saveIfAdmitted(now, node, published));
     }

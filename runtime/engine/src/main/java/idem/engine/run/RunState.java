@@ -31,6 +31,10 @@ public record RunState(
         @Nullable BlobRef outcome,
         String error) {
 
+    /** Ends the error of a run whose replay disagrees with a saved result. */
+    public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
+            + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
+
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
         return new RunState(
                 Phase.RUNNING,
@@ -144,8 +148,7 @@ public record RunState(
                 return stop(
                         Phase.FAILED,
                         null,
-                        "a replay published " + saved.name() + " with other bytes than were saved; the saved result"
-                                + " stands, but the program or a machine is not deterministic");
+                        "a replay published " + saved.name() + " with other bytes than were saved" + EITHER_IS_WRONG);
             }
         }
         List<SavedResult> next = new ArrayList<>(results);

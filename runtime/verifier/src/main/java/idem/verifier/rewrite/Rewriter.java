@@ -10,7 +10,6 @@ import org.objectweb.asm.signature.SignatureVisitor;
 import org.objectweb.asm.signature.SignatureWriter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -25,6 +24,7 @@ public final class Rewriter {
     /** {@return the class file to load} */
     public static byte[] rewrite(ClassNode type, Hierarchy hierarchy, Libraries libraries) {
         for (MethodNode method : type.methods) {
+            OpaqueOperands.addTo(method);
             rewrite(type, method, hierarchy);
             HandlerGuards.addTo(method, libraries.onlyCaches(type.name));
         }
@@ -105,8 +105,6 @@ public final class Rewriter {
                 case Opcodes.MONITORENTER -> testForNull(method, instruction);
                 case Opcodes.MONITOREXIT -> method.instructions.set(instruction, new InsnNode(Opcodes.POP));
                 case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> compareByValue(method, (JumpInsnNode) instruction);
-                case Opcodes.IF_ICMPGT, Opcodes.IF_ICMPLE -> mirror(method, (JumpInsnNode) instruction);
-                case Opcodes.LMUL -> hideFactor(method, instruction);
                 case Opcodes.NEW -> {
                     TypeInsnNode creation = (TypeInsnNode) instruction;
                     creation.desc = Calls.REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
@@ -152,28 +150,6 @@ public final class Rewriter {
                 && copy.getOpcode() == Opcodes.DUP
                 && copy.getPrevious() instanceof TypeInsnNode creation
                 && creation.getOpcode() == Opcodes.NEW;
-    }
-
-    /** See {@link idem.verifier.runtime.Products}. */
-    private static void hideFactor(MethodNode method, AbstractInsnNode product) {
-        if (product.getPrevious().getOpcode() != Opcodes.LDC) {
-            method.instructions.insertBefore(
-                    product, new FieldInsnNode(Opcodes.GETSTATIC, Substitutes.RUNTIME + "Products", "zero", "J"));
-            method.instructions.insertBefore(product, new InsnNode(Opcodes.LADD));
-        }
-    }
-
-    /**
-     * Turns {@code a > b} into {@code b < a}, unless {@code b} is a literal. The optimizing compiler of Java 25 folds two tests
-     * of one left operand into a test against the size of their range, which overflows if that is every int. Only a range
-     * that includes its upper bound can be so large, and with no {@code >} or {@code <=} there is none.
-     */
-    private static void mirror(MethodNode method, JumpInsnNode jump) {
-        int last = jump.getPrevious().getOpcode();
-        if (last < Opcodes.ICONST_M1 || last > Opcodes.LDC) {
-            method.instructions.insertBefore(jump, new InsnNode(Opcodes.SWAP));
-            jump.setOpcode(jump.getOpcode() == Opcodes.IF_ICMPGT ? Opcodes.IF_ICMPLT : Opcodes.IF_ICMPGE);
-        }
     }
 
     private static void compareByValue(MethodNode method, JumpInsnNode jump) {

@@ -14,7 +14,7 @@ import org.objectweb.asm.commons.Method;
 abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     static final String METHOD = "run";
 
-    /** Stands in for {@link idem.verifier.runtime.Products#zero}, which a class among the JDK's can't see. */
+    /** Stands in for {@link idem.verifier.runtime.Opaque#longZero}, which a class among the JDK's can't see. */
     private static final String ZERO = "zero";
 
     /** Defines the loop's class, in its own package. */

@@ -2,10 +2,9 @@ package idem.verifier.runtime.kernel;
 
 import static java.lang.invoke.MethodType.methodType;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
+import idem.verifier.OptimizingCompiler;
 import idem.verifier.heap.RawFields;
 import java.lang.invoke.MethodHandles.Lookup;
-import java.lang.management.ManagementFactory;
 import java.lang.module.FindException;
 import java.util.Optional;
 import org.objectweb.asm.Type;
@@ -25,7 +24,8 @@ record VectorUnit(Lookup inside, int lanes) {
     /** Narrower units lack some operations on longs, and could gain little. */
     private static final int FEWEST_LANES = 4;
 
-    static final Optional<VectorUnit> HERE = hasOptimizingCompiler() ? load() : Optional.empty();
+    /** Only C2 turns the API's objects into registers. */
+    static final Optional<VectorUnit> HERE = OptimizingCompiler.isOn() ? load() : Optional.empty();
 
     /** {@return the type of one of the constants of {@code VectorOperators}} */
     Type typeOfOperator(String name) {
@@ -35,14 +35,6 @@ record VectorUnit(Lookup inside, int lanes) {
         } catch (ReflectiveOperationException e) {
             throw new InternalError("this JDK's Vector API has no " + name, e);
         }
-    }
-
-    /** Only C2 turns the API's objects into registers. */
-    private static boolean hasOptimizingCompiler() {
-        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        return jvm.getVMOption("UseCompiler").getValue().equals("true")
-                && jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")
-                && !jvm.getVMOption("CompilationMode").getValue().equals("quick-only");
     }
 
     private static Optional<VectorUnit> load() {

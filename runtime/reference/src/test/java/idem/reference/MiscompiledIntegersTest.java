@@ -1,0 +1,209 @@
+package idem.reference;
+
+import static idem.reference.HotJvm.assertAnswer;
+
+import idem.corpus.Scenario;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntBinaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Comparisons and loop counters that C2 gets wrong. Each scenario names the forms whose answers change once they are hot. */
+class MiscompiledIntegersTest {
+    private abstract static class HotForms extends Scenario {
+        /** {@return the forms that ever give another answer, for two of the values, than they first did} */
+        static Set<String> changing(Map<String, IntBinaryOperator> forms, int... values) {
+            Set<String> changed = new TreeSet<>();
+            int[] first = new int[values.length * values.length];
+            forms.forEach((name, form) -> {
+                for (int call = 0; call < 40_000; call++) {
+                    int pair = call % first.length;
+                    int answer = form.applyAsInt(values[pair / values.length], values[pair % values.length]);
+                    if (call < first.length) {
+                        first[pair] = answer;
+                    } else if (answer != first[pair]) {
+                        changed.add(name);
+                    }
+                }
+            });
+            return changed;
+        }
+    }
+
+    /** Each form tests one pair twice, once without sign and once with, in opposite orders. */
+    public static final class HotComparisons extends HotForms {
+        @Override
+        public Object compute() {
+            Map<String, IntBinaryOperator> forms = new LinkedHashMap<>();
+            forms.put("inside or beyond", (a, b) -> insideOrBeyond(a, b & 7) ? 1 : 0);
+            forms.put("at the end or inside", (a, b) -> atEndOrInside(a, b & 7) ? 1 : 0);
+            forms.put("difference", (a, b) -> noDifferenceOrInside(a, b & 7) ? 1 : 0);
+            forms.put("in helpers", (a, b) -> isInside(a, b & 7) || isBelow(b & 7, a) ? 1 : 0);
+            forms.put("unsigned ints", (a, b) -> Integer.compareUnsigned(a, b) < 0 || a > b ? 1 : 0);
+            forms.put("unsigned ints, swapped", (a, b) -> Integer.compareUnsigned(a, b) < 0 || b < a ? 1 : 0);
+            forms.put(
+                    "both the JDK's", (a, b) -> Integer.compareUnsigned(a, b) < 0 || Integer.compare(b, a) < 0 ? 1 : 0);
+            forms.put("biased ints", (a, b) -> a + Integer.MIN_VALUE < b + Integer.MIN_VALUE || b < a ? 1 : 0);
+            forms.put("unsigned longs", (a, b) -> belowUnsignedOrAbove(a * 5L, b * 5L) ? 1 : 0);
+            forms.put("biased longs", (a, b) -> belowBiasedOrAbove(a * 5L, b * 5L) ? 1 : 0);
+            forms.put("leaving a loop", (a, b) -> turnsInside(a, b & 7));
+            return changing(forms, -7, -1, 0, 2, 4, 100);
+        }
+
+        private static boolean insideOrBeyond(int band, int count) {
+            return (band >= 0 && band < count) || band > count;
+        }
+
+        private static boolean atEndOrInside(int band, int count) {
+            return count == band || (band >= 0 && band < count);
+        }
+
+        private static boolean noDifferenceOrInside(int band, int count) {
+            return count - band == 0 || (band >= 0 && band < count);
+        }
+
+        private static boolean isInside(int band, int count) {
+            return band >= 0 && band < count;
+        }
+
+        private static boolean isBelow(int a, int b) {
+            return a < b;
+        }
+
+        private static boolean belowUnsignedOrAbove(long a, long b) {
+            return Long.compareUnsigned(a, b) < 0 || b < a;
+        }
+
+        private static boolean belowBiasedOrAbove(long a, long b) {
+            return a + Long.MIN_VALUE < b + Long.MIN_VALUE || b < a;
+        }
+
+        private static int turnsInside(int from, int count) {
+            int turns = 0;
+            for (int i = from; count == i || (i >= 0 && i < count); i++) {
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return turns;
+        }
+    }
+
+    /** Each form's counter is cut to fewer bits than its first value may have. */
+    public static final class HotCounters extends HotForms {
+        @Override
+        public Object compute() {
+            Map<String, IntBinaryOperator> forms = new LinkedHashMap<>();
+            forms.put("mask", (start, _) -> masked(start));
+            forms.put("mask in front", (start, _) -> maskedInFront(start));
+            forms.put("mask as an argument", (start, _) -> maskedBy(start, 0x7fff));
+            forms.put("two masks", (start, _) -> maskedTwice(start));
+            forms.put("shifts", (start, _) -> shifted(start));
+            forms.put("after an unsigned test", (start, _) -> afterAnUnsignedTest(start));
+            forms.put("short", HotCounters::asShort);
+            forms.put("short by shifts", HotCounters::signExtended);
+            return changing(forms, 40_000, 9, 32_760, -5, -40_000, 70_000);
+        }
+
+        private static int masked(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (i - 1) & 0x7fff) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int maskedInFront(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = 0x7fff & (i - 1)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int maskedBy(int start, int mask) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (i - 1) & mask) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int maskedTwice(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (char) ((i - 1) & ~0x8000)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int shifted(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (i - 1) << 17 >>> 17) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int afterAnUnsignedTest(int start) {
+            int sum = 0;
+            if (Integer.compareUnsigned(start, 5) >= 0) {
+                for (int i = start; i < 12; i = (i + 1) & 0x7fff) {
+                    sum += i;
+                }
+            }
+            return sum;
+        }
+
+        private static int asShort(int start, int other) {
+            int sum = 0;
+            int from = other > 0 ? (short) start : start;
+            for (int i = from, turns = 0; i < 32_767; i = (short) (i + 1)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int signExtended(int start, int other) {
+            int sum = 0;
+            int from = other > 0 ? (short) start : start;
+            for (int i = from, turns = 0; i < 32_767; i = (i + 1) << 16 >> 16) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+    }
+
+    @Test
+    void aSignedComparisonIsNotMergedWithAnUnsignedOne() throws Exception {
+        assertAnswer(HotComparisons.class, "[]");
+    }
+
+    @Test
+    void aCounterThatIsCutToFewerBitsStillWraps() throws Exception {
+        assertAnswer(HotCounters.class, "[]");
+    }
+}

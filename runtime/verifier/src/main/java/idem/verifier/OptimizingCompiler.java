@@ -1,0 +1,26 @@
+package idem.verifier;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
+/** C2, the JVM's optimizing compiler, which has given wrong results in many ways. See {@code docs/jit.md}. */
+public final class OptimizingCompiler {
+    /** Starts a JVM without it. Hot code is then compiled by C1, which does little more than translate it. */
+    public static final String OPTION_WITHOUT = "-XX:TieredStopAtLevel=1";
+
+    private OptimizingCompiler() {}
+
+    /** {@return whether this JVM uses it} */
+    public static boolean isOn() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        boolean isTiered = jvm.getVMOption("TieredCompilation").getValue().equals("true");
+        return jvm.getVMOption("UseCompiler").getValue().equals("true")
+                && (!isTiered || jvm.getVMOption("TieredStopAtLevel").getValue().equals("4"))
+                && !jvm.getVMOption("CompilationMode").getValue().equals("quick-only");
+    }
+
+    /** {@return whether the user wants no process of Idem's to have it} The launcher reads the same variable. */
+    public static boolean isSwitchedOff() {
+        return "off".equals(System.getenv("IDEM_C2"));
+    }
+}

@@ -1,0 +1,193 @@
+package idem.verifier.rewrite;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Hides patterns of integer arithmetic that C2, the optimizing compiler of Java 25, gets wrong, and for which it has no
+ * flag. Each is broken by adding {@link idem.verifier.runtime.Opaque a zero that it can't see} to one operand.
+ *
+ * <ul>
+ *   <li><b>Comparisons.</b> C2 merges neighbouring tests of {@code (a, b)} and {@code (b, a)} even if only one is signed
+ *       (JDK-8385157), and makes unsigned tests out of signed ones. With zero added on the right, the tests are of
+ *       {@code (a, b + 0)} and {@code (b, a + 0)}, which are no such pair.
+ *   <li><b>Truncated counters.</b> C2 drops the truncation from {@code i = (i + 1) & 0x7fff}, {@code (short) (i + 1)} and
+ *       {@code (i + 1) << 8 >> 8} if it believes that a loop's counter can't wrap, which it misjudges in three ways
+ *       (JDK-8386591, JDK-8385855, JDK-8386830). With zero added, the counter has no constant step.
+ *   <li><b>Products.</b> In vectors, C2 multiplies only the low halves of two longs that it sees to fit 32 bits, and takes
+ *       {@code x & c} for such a factor whenever the constant is negative (JDK-8384963).
+ * </ul>
+ *
+ * <p>C2 finds these patterns after inlining and folding constants, so an operand that is not a literal may be anything.
+ */
+final class OpaqueOperands {
+    private static final String OPAQUE = Substitutes.RUNTIME + "Opaque";
+    private static final int COUNTER_MASK = 0x7fff;
+
+    private final InsnList code;
+
+    /** C2 optimizes a loop only if its bound stays the same, which it can't tell of a zero that any call might change. */
+    private final Set<AbstractInsnNode> loopTests = new HashSet<>();
+
+    private OpaqueOperands(InsnList code) {
+        this.code = code;
+    }
+
+    static void addTo(MethodNode method) {
+        var operands = new OpaqueOperands(method.instructions);
+        AbstractInsnNode[] instructions = method.instructions.toArray();
+        for (AbstractInsnNode instruction : instructions) {
+            operands.noteIfLoop(instruction);
+        }
+        for (AbstractInsnNode instruction : instructions) {
+            operands.rewrite(instruction);
+        }
+    }
+
+    /** A loop's test is its jump back if that compares two values, or else the first such comparison that leaves it. */
+    private void noteIfLoop(AbstractInsnNode instruction) {
+        if (!(instruction instanceof JumpInsnNode back) || code.indexOf(back.label) > code.indexOf(back)) {
+            return;
+        }
+        AbstractInsnNode test = comparisonOf(back);
+        for (AbstractInsnNode at = back.label; test == null && !at.equals(back); at = at.getNext()) {
+            if (at instanceof JumpInsnNode exit && code.indexOf(exit.label) > code.indexOf(back)) {
+                test = comparisonOf(exit);
+            }
+        }
+        if (test != null) {
+            loopTests.add(test);
+        }
+    }
+
+    private static @Nullable AbstractInsnNode comparisonOf(JumpInsnNode jump) {
+        if (comparesInts(jump)) {
+            return jump;
+        }
+        AbstractInsnNode previous = jump.getPrevious();
+        return previous != null && previous.getOpcode() == Opcodes.LCMP ? previous : null;
+    }
+
+    private static boolean comparesInts(AbstractInsnNode instruction) {
+        return instruction.getOpcode() >= Opcodes.IF_ICMPEQ && instruction.getOpcode() <= Opcodes.IF_ICMPLE;
+    }
+
+    private void rewrite(AbstractInsnNode instruction) {
+        if (comparesInts(instruction)) {
+            boolean needsZero = needsZeroToCompare(instruction);
+            mirror((JumpInsnNode) instruction);
+            if (needsZero) {
+                addIntZero(instruction);
+            }
+            return;
+        }
+        switch (instruction.getOpcode()) {
+            case Opcodes.LCMP -> {
+                if (needsZeroToCompare(instruction)) {
+                    addLongZero(instruction);
+                }
+            }
+            case Opcodes.INVOKESTATIC -> rewriteCall((MethodInsnNode) instruction);
+            case Opcodes.LMUL -> {
+                if (literal(instruction.getPrevious()) == null) {
+                    addLongZero(instruction);
+                }
+            }
+            case Opcodes.I2S -> addIntZero(instruction);
+            case Opcodes.IAND, Opcodes.ISHR, Opcodes.IUSHR -> hideTruncation(instruction);
+            default -> {}
+        }
+    }
+
+    /** C2 moves a constant to the right of every test, so two tests against one are never in opposite orders. */
+    private boolean needsZeroToCompare(AbstractInsnNode comparison) {
+        AbstractInsnNode right = comparison.getPrevious();
+        boolean hasLiteral = literal(right) != null
+                || ((right.getOpcode() == Opcodes.ILOAD || right.getOpcode() == Opcodes.LLOAD)
+                        && literal(right.getPrevious()) != null);
+        return !hasLiteral && !loopTests.contains(comparison);
+    }
+
+    /**
+     * Turns {@code a > b} into {@code b < a}, unless {@code b} is a literal. C2 folds two tests of one left operand into a
+     * test against the size of their range, which overflows if that is every int (JDK-8346420). Only a range that includes
+     * its upper bound can be so large, and with no {@code >} or {@code <=} there is none.
+     */
+    private void mirror(JumpInsnNode jump) {
+        boolean isGreater = jump.getOpcode() == Opcodes.IF_ICMPGT;
+        if ((isGreater || jump.getOpcode() == Opcodes.IF_ICMPLE) && literal(jump.getPrevious()) == null) {
+            code.insertBefore(jump, new InsnNode(Opcodes.SWAP));
+            jump.setOpcode(isGreater ? Opcodes.IF_ICMPLT : Opcodes.IF_ICMPGE);
+        }
+    }
+
+    /** The JDK's comparisons are inlined, and then are the program's own. */
+    private void rewriteCall(MethodInsnNode call) {
+        if ((call.name.equals("compare") || call.name.equals("compareUnsigned"))
+                && literal(call.getPrevious()) == null) {
+            switch (call.owner) {
+                case "java/lang/Integer" -> addIntZero(call);
+                case "java/lang/Long" -> addLongZero(call);
+                default -> {}
+            }
+        }
+    }
+
+    /** A literal stays as it is, since C2 makes good use of it. Any other right operand may be the counter or a constant. */
+    private void hideTruncation(AbstractInsnNode operation) {
+        AbstractInsnNode right = operation.getPrevious();
+        Number literal = literal(right);
+        if (literal == null) {
+            addIntZero(operation);
+        } else if (mayTruncateCounter(operation.getOpcode(), literal.intValue())) {
+            addIntZero(right);
+        }
+    }
+
+    private static boolean mayTruncateCounter(int opcode, int literal) {
+        int distance = literal & (Integer.SIZE - 1);
+        return switch (opcode) {
+            // C2 joins two masks into one.
+            case Opcodes.IAND -> (literal & 0xffff) == COUNTER_MASK;
+            // It makes a mask of a shift to the left and back.
+            case Opcodes.IUSHR -> -1 >>> distance == COUNTER_MASK;
+            default -> distance == Byte.SIZE || distance == Short.SIZE;
+        };
+    }
+
+    private static @Nullable Number literal(@Nullable AbstractInsnNode instruction) {
+        return switch (instruction) {
+            case LdcInsnNode constant when constant.cst instanceof Number number -> number;
+            case IntInsnNode push when push.getOpcode() != Opcodes.NEWARRAY -> push.operand;
+            case InsnNode small
+            when small.getOpcode() >= Opcodes.ICONST_M1 && small.getOpcode() <= Opcodes.ICONST_5 ->
+                small.getOpcode() - Opcodes.ICONST_0;
+            case InsnNode small
+            when small.getOpcode() == Opcodes.LCONST_0 || small.getOpcode() == Opcodes.LCONST_1 ->
+                small.getOpcode() - Opcodes.LCONST_0;
+            case null, default -> null;
+        };
+    }
+
+    /** Adds zero to what is on top of the stack when {@code next} is reached. */
+    private void addIntZero(AbstractInsnNode next) {
+        code.insertBefore(next, new FieldInsnNode(Opcodes.GETSTATIC, OPAQUE, "intZero", "I"));
+        code.insertBefore(next, new InsnNode(Opcodes.IADD));
+    }
+
+    private void addLongZero(AbstractInsnNode next) {
+        code.insertBefore(next, new FieldInsnNode(Opcodes.GETSTATIC, OPAQUE, "longZero", "J"));
+        code.insertBefore(next, new InsnNode(Opcodes.LADD));
+    }
+}
