@@ -1,7 +1,6 @@
 package idem.cli;
 
 import idem.verifier.OptimizingCompiler;
-import java.io.PrintWriter;
 import picocli.CommandLine.Option;
 
 /**
@@ -20,15 +19,10 @@ final class FastOption {
                     "Use the JVM's optimizing compiler, C2, as nodes do. A mistake of C2's may then go unnoticed.")
     private boolean wanted;
 
-    /** Says which compiler the reference has run with, and adds that to the summary. */
-    void report(PrintWriter err, JsonOption json) {
+    /** Has the summary say which compiler the reference has run with. */
+    void reportIn(JsonOption summary) {
         boolean usedC2 = OptimizingCompiler.isOn();
-        json.add("c2", usedC2);
-        String ran = "note: the reference ran " + (usedC2 ? "with" : "without") + " the optimizing compiler, C2";
-        if (usedC2) {
-            err.println(ran + (wanted ? "" : ", since this JVM was started with it") + ", and may share its mistakes");
-        } else {
-            err.println(ran + (wanted ? ", since this JVM was started without it" : "; --fast would use it"));
-        }
+        String remark = (usedC2 ? "with" : "without") + " the optimizing compiler";
+        summary.add("c2", usedC2, usedC2 == wanted ? remark : remark + ", as this JVM was started");
     }
 }

@@ -17,15 +17,17 @@ final class JsonOption {
     private boolean wanted;
 
     private final Map<String, Object> added = new LinkedHashMap<>();
+    private String remarks = "";
 
-    /** Adds a field to the summary that is printed later. */
-    void add(String name, Object value) {
+    /** Adds a fact to the summary that is printed later: as a field of the JSON, or at the end of the text's first line. */
+    void add(String name, Object value, String remark) {
         added.put(name, value);
+        remarks += " [" + remark + "]";
     }
 
     /** Prints the summary in the form that was asked for. */
     void print(String text, Json json) {
         added.forEach(json::put);
-        command.commandLine().getOut().println(wanted ? json.toString() : text);
+        command.commandLine().getOut().println(wanted ? json.toString() : text.replaceFirst("(?m)$", remarks));
     }
 }

@@ -47,7 +47,7 @@ final class ReferenceCommand extends Subcommand {
         double seconds = (System.nanoTime() - startNs) / 1e9;
         out.finish();
         manifest.save(() -> new Manifest(null, candidate.provenance(), resultHashes, Account.of(outcome)));
-        fast.report(stderr(), json);
+        fast.reportIn(json);
         return new Summary(program.name(), outcome, resultHashes.size(), 0, seconds)
                 .print(stderr(), json, out.folder().toString());
     }

@@ -87,7 +87,7 @@ final class VerifyCommand extends Subcommand {
         } else {
             compareAll(recorded.results(), account, candidate.program());
         }
-        fast.report(stderr(), json);
+        fast.reportIn(json);
         json.print(
                 conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
                 verdict.put("differences", differences));

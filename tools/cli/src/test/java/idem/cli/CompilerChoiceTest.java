@@ -18,12 +18,11 @@ class CompilerChoiceTest {
 
     @Test
     void theReferenceSaysWhichCompilerItReallyHad() throws Exception {
-        assertThat(run(WITHOUT_C2 + "reference hello --out out --json"))
-                .contains("ran without the optimizing compiler, C2; --fast would use it", "\"c2\":false");
-        assertThat(run(WITH_C2 + "verify hello --out out --json --fast"))
-                .contains("ran with the optimizing compiler, C2, and may share its mistakes", "\"c2\":true");
+        assertThat(run(WITHOUT_C2 + "reference hello --out out")).contains("s) [without the optimizing compiler]\n");
+        assertThat(run(WITHOUT_C2 + "verify hello --out out --json")).contains("\"c2\":false");
+        assertThat(run(WITH_C2 + "verify hello --out out --fast")).contains("[with the optimizing compiler]\n");
         assertThat(run(WITH_C2 + "verify hello --out out"))
-                .contains("ran with the optimizing compiler, C2, since this JVM was started with it");
+                .contains("[with the optimizing compiler, as this JVM was started]\n");
     }
 
     @Test
