@@ -23,7 +23,7 @@ final class ColumnNames {
     private static String simplified(String name) {
         StringBuilder simple = new StringBuilder();
         for (int at = 0; at < name.length(); at++) {
- char c = name.charAt(at);
+            char c = name.charAt(at);
             if (c != '_' && c != '-' && !Character.isSpaceChar(c) && !Character.isWhitespace(c)) {
                 simple.append(Character.toLowerCase(c));
             }
