@@ -17,6 +17,7 @@
     <module>testing/corpus</module>
     <module>tools/workloads</module>
     <module>testing/bugs</module>
+    <module>runtime/codecs</module>
     <module>runtime/verifier</module>
     <module>runtime/reference</module>
     <module>runtime/engine</module>
@@ -41,6 +42,7 @@
       <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-codecs</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId><version>${project.version}</version></dependency>

@@ -7,6 +7,8 @@
 
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId></dependency>
+    <!-- Whatever runs a program has the check, and so gets the code behind the API's tables. -->
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-codecs</artifactId><scope>runtime</scope></dependency>
     <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-tree</artifactId></dependency>
     <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-analysis</artifactId></dependency>
     <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-commons</artifactId></dependency>

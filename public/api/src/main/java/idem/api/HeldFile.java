@@ -3,6 +3,7 @@ package idem.api;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * A file, or some ranges of one, in memory.
@@ -29,6 +30,11 @@ record HeldFile(String name, long size, long[] starts, byte[][] pieces) implemen
     public InputFile only(Split split) {
         long[] ranges = switch (split) {
             case CsvSplit csv -> new long[] {csv.start(), csv.end()};
+            case ParquetSplit parquet ->
+                parquet.groups().stream()
+                        .flatMap(group -> group.chunks().stream())
+                        .flatMapToLong(chunk -> LongStream.of(chunk.start(), chunk.end()))
+                        .toArray();
         };
         Pieces kept = new Pieces();
         for (int range = 0; range < ranges.length; range += 2) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * A cursor over the rows of a table. It is plain data, so an object may keep one between requests.
+ * A cursor over the rows of a CSV or Parquet file. It is plain data, so an object may keep one between requests.
  *
  * {@snippet :
  * Table rows = Table.open(wiring.input(), "books.csv", "book", "share");
@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * <p>A column is found whatever its place, its capitals, and the spaces, dashes and underscores in its name. A field
  * that is not what is asked for throws {@link InvalidInputException}, with the file and the place.
  */
-public abstract sealed class Table permits Csv {
+public abstract sealed class Table permits Csv, Parquet {
     private static final int MAX_QUOTED_CHARS = 40;
     private static final int MAX_LISTED_CHARS = 200;
     private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
@@ -53,7 +53,7 @@ public abstract sealed class Table permits Csv {
      * @param columns those that the table must have
      */
     public static Table open(InputFile file, String... columns) {
-        return Csv.whole(file, columns);
+        return Parquet.isItsFormat(file) ? Parquet.whole(file, columns) : Csv.whole(file, columns);
     }
 
     /**
@@ -64,20 +64,23 @@ public abstract sealed class Table permits Csv {
     public static Table open(InputFile file, Split split) {
         return switch (split) {
             case CsvSplit csv -> Csv.part(requireSize(file, csv.fileSize()), csv);
+            case ParquetSplit parquet -> new Parquet(requireSize(file, parquet.fileSize()), parquet);
         };
     }
 
     /**
      * Cuts a table into splits, in the order of its rows. A table with no rows has none.
      *
-     * @param bytes about how much of the file each split reads
-     * @param columns those that the table must have
+     * @param bytes about how much of the file each split reads; one of Parquet has at least a row group
+     * @param columns those that the table must have; if there are any, a split of Parquet can read no others
      */
     public static List<Split> splits(InputFile file, long bytes, String... columns) {
         if (bytes < 1) {
             throw new IllegalArgumentException("a split must have at least 1 byte, not " + bytes);
         }
-        return Csv.whole(file, columns).cut(bytes);
+        return Parquet.isItsFormat(file)
+                ? Parquet.whole(file, columns).cut(bytes, columns)
+                : Csv.whole(file, columns).cut(bytes);
     }
 
     /** {@return the columns' names as the file spells them, in order} To ask for one, use {@link #has}. */
@@ -156,12 +159,12 @@ public abstract sealed class Table permits Csv {
     }
 
     /** {@return a field that is a date, such as 2027-01-31} */
-    public final LocalDate date(String column) {
+    public LocalDate date(String column) {
         return TextValues.date(this, column);
     }
 
     /** {@return a field that is a date and a time, which is in UTC unless it has an offset} */
-    public final Instant instant(String column) {
+    public Instant instant(String column) {
         return TextValues.instant(this, column);
     }
 

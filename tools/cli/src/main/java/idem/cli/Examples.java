@@ -11,6 +11,7 @@ import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
 import idem.examples.oasis.Oasis;
 import idem.examples.racy.Racy;
+import idem.examples.rollup.Rollup;
 import idem.examples.scenarios.Scenarios;
 import idem.examples.stencil.Stencil;
 import idem.examples.tally.Tally;
@@ -34,6 +35,7 @@ final class Examples implements Iterable<String> {
             EagerCatLoss.class,
             LanesCatLoss.class,
             Oasis.class,
+            Rollup.class,
             Fanout.class,
             Tally.class,
             Turnover.class,

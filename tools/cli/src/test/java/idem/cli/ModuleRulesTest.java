@@ -38,6 +38,7 @@ class ModuleRulesTest {
     void eachModuleSeesOnlyThoseBeforeIt() {
         seesOnly("api");
         seesOnly("workloads");
+        seesOnly("codecs", "api");
         seesOnly("verifier", "api");
         seesOnly("testkit", "api", "verifier", "reference", "engine", "cluster");
         seesOnly("cluster", "api", "verifier", "engine");

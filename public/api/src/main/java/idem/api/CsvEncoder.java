@@ -1,0 +1,111 @@
+package idem.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import idem.api.spi.Field;
+import idem.api.spi.Field.Kind;
+import idem.api.spi.TableCodecs;
+import idem.api.spi.Values;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32;
+
+/**
+ * Writes CSV in UTF-8, with commas and line feeds. If it is gzipped, it is one member with no name or time. Each batch is
+ * deflated by itself, so all that is kept between them is the checksum and the length.
+ */
+final class CsvEncoder implements TableWriter.Encoder {
+    private static final int GZIP_HEADER_BYTES = 10;
+    private static final int GZIP_END_BYTES = 10;
+    private static final byte UNKNOWN_SYSTEM = -1;
+    private static final short EMPTY_LAST_BLOCK = 3;
+
+    private final List<Field> fields;
+    private final boolean zipped;
+    private final CRC32 checksum = new CRC32();
+    private long length;
+
+    CsvEncoder(List<Field> fields, boolean zipped) {
+        this.fields = fields;
+        this.zipped = zipped;
+    }
+
+    @Override
+    public int rowsInABatch() {
+        return 1 << 13;
+    }
+
+    @Override
+    public byte[] start() {
+        byte[] header =
+                packed(fields.stream().map(field -> escaped(field.name())).collect(Collectors.joining(",", "", "\n")));
+        return !zipped
+                ? header
+                : littleEndian(GZIP_HEADER_BYTES + header.length)
+                        .putInt(Gzip.MAGIC)
+                        .put(GZIP_HEADER_BYTES - 1, UNKNOWN_SYSTEM)
+                        .put(GZIP_HEADER_BYTES, header)
+                        .array();
+    }
+
+    @Override
+    public byte[] encode(List<Values> columns, int rows) {
+        StringBuilder text = new StringBuilder();
+        for (int row = 0; row < rows; row++) {
+            int start = text.length();
+            for (int at = 0; at < fields.size(); at++) {
+                append(text, fields.get(at), columns.get(at), row);
+                text.append(at + 1 < fields.size() ? ',' : '\n');
+            }
+            if (text.length() - start == fields.size()) {
+                // Readers pass over a row of bare separators.
+                text.insert(start, "\"\"");
+            }
+        }
+        return packed(text.toString());
+    }
+
+    @Override
+    public byte[] end() {
+        return !zipped
+                ? new byte[0]
+                : littleEndian(GZIP_END_BYTES)
+                        .putShort(EMPTY_LAST_BLOCK)
+                        .putInt((int) checksum.getValue())
+                        .putInt((int) length)
+                        .array();
+    }
+
+    private static void append(StringBuilder text, Field field, Values column, int row) {
+        if (!column.isNull(row)) {
+            String value = column.text(row, field);
+            text.append(field.kind() == Kind.TEXT ? escaped(value) : value);
+        }
+    }
+
+    /** Quotes whatever a reader could take for a null, for padding, or for a separator of any kind. */
+    private static String escaped(String value) {
+        boolean plain = !value.isEmpty() && !value.startsWith(" ") && !value.endsWith(" ");
+        for (int at = 0; plain && at < value.length(); at++) {
+            char c = value.charAt(at);
+            plain = c >= ' ' && c != ',' && c != ';' && c != '|' && c != '"' && c != '\uFEFF';
+        }
+        return plain ? value : '"' + value.replace("\"", "\"\"") + '"';
+    }
+
+    private byte[] packed(String text) {
+        byte[] content = text.getBytes(UTF_8);
+        if (!zipped) {
+            return content;
+        }
+        checksum.update(content);
+        length += content.length;
+        return TableCodecs.get().deflate(content);
+    }
+
+    private static ByteBuffer littleEndian(int bytes) {
+        return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,81 @@
+package idem.api;
+
+import idem.api.spi.Field;
+import idem.api.spi.Field.Kind;
+import idem.api.spi.TableCodecs;
+import idem.api.spi.TableCodecs.Chunk;
+import idem.api.spi.TableCodecs.Page;
+import idem.api.spi.TableCodecs.RowGroup;
+import idem.api.spi.Values;
+import java.util.List;
+
+/** One column's place in a split: a decoded page, its chunk's dictionary, and where the next page is. */
+final class ParquetColumn {
+    private static final int MAX_EXACT_SCALE = 18;
+
+    final Field field;
+
+    /** What its longs are divided by to give numbers, or 0 if that would not be exact or they are no numbers. */
+    final double divisor;
+
+    /** The page's values if they are floats, and otherwise empty. */
+    double[] doubles = {};
+
+    /** The page's values if they are integers, and otherwise empty. */
+    long[] integers = {};
+
+    long pageEndRow = Long.MIN_VALUE;
+
+    private final InputFile file;
+    private final List<RowGroup> groups;
+    private final int chunkIndex;
+    private int group = -1;
+    private long groupEndRow;
+    private long pageFirstRow;
+    private Page page = new Page(0, Values.none(), Values.none(), 0);
+
+    ParquetColumn(InputFile file, ParquetSplit split, int index) {
+        this.file = file;
+        this.field = split.fields().get(index);
+        this.groups = split.groups();
+        this.chunkIndex = split.kept().indexOf(index);
+        this.groupEndRow = split.firstRow();
+        boolean exact = isInteger() || (field.kind() == Kind.DECIMAL && field.scale() <= MAX_EXACT_SCALE);
+        this.divisor = exact ? (double) Math.powExact(10L, field.scale()) : 0;
+    }
+
+    Values values() {
+        return page.values();
+    }
+
+    int indexOf(long row) {
+        return (int) (row - pageFirstRow);
+    }
+
+    void advanceTo(long row) {
+        while (row >= groupEndRow) {
+            RowGroup next = groups.get(++group);
+            pageEndRow = groupEndRow;
+            groupEndRow += next.rows();
+            page = new Page(
+                    0,
+                    page.values(),
+                    Values.none(),
+                    next.chunks().get(chunkIndex).start());
+        }
+        Chunk chunk = groups.get(group).chunks().get(chunkIndex);
+        while (row >= pageEndRow) {
+            page = TableCodecs.get().readPage(file, field, chunk, page, groupEndRow - pageEndRow);
+            pageFirstRow = pageEndRow;
+            pageEndRow += page.rows();
+        }
+        doubles = page.values().doubles();
+        if (isInteger()) {
+            integers = page.values().longs();
+        }
+    }
+
+    private boolean isInteger() {
+        return field.kind() == Kind.INTEGER || field.kind() == Kind.UNSIGNED;
+    }
+}

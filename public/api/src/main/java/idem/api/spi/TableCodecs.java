@@ -1,0 +1,53 @@
+package idem.api.spi;
+
+import idem.api.InputFile;
+import idem.api.InvalidInputException;
+import java.util.List;
+import java.util.ServiceLoader;
+
+/**
+ * The parts of the tables' formats that libraries provide. Each method is a pure function from plain data to plain data,
+ * so no library's object is ever in a checkpoint. A bad file throws {@link InvalidInputException}, in Idem's own words.
+ */
+public interface TableCodecs {
+    /** Where a column's pages for one row group are, and how they are compressed. */
+    record Chunk(long start, long end, long unpackedBytes, int compression) {}
+
+    /** Some rows, with a chunk for each of some fields. */
+    record RowGroup(long rows, List<Chunk> chunks) {}
+
+    /** What a Parquet file holds. Each group has a chunk for each field, which is empty if that can't be read. */
+    record Footer(List<Field> fields, List<RowGroup> groups) {}
+
+    /** A page that ends at {@code end}. One that has no rows leaves only its {@code dictionary} to those that follow. */
+    record Page(int rows, Values values, Values dictionary, long end) {}
+
+    /** A row group's bytes, and what the footer must say of it. */
+    record EncodedGroup(byte[] content, byte[] description) {}
+
+    /** {@return the implementation, which is loaded when a program first needs it} */
+    static TableCodecs get() {
+        final class Loaded {
+            static final TableCodecs CODECS = ServiceLoader.load(TableCodecs.class, TableCodecs.class.getClassLoader())
+                    .findFirst()
+                    .orElseThrow(() -> new LinkageError("Parquet, and writing gzip, need dev.idem:idem-codecs on the"
+                            + " class path; idem-reference and idem-testkit bring it"));
+        }
+        return Loaded.CODECS;
+    }
+
+    /** Reads and checks the end of a Parquet file. */
+    Footer readFooter(InputFile file);
+
+    /** Decodes the page that follows {@code previous} in a chunk that has {@code rowsLeft}. It may reuse its values' arrays. */
+    Page readPage(InputFile file, Field field, Chunk chunk, Page previous, long rowsLeft);
+
+    /** Encodes the first {@code rows} of each column as a row group that will begin at {@code position}. */
+    EncodedGroup writeGroup(List<Field> fields, List<Values> columns, int rows, long position);
+
+    /** {@return all that follows a Parquet file's last row group} */
+    byte[] writeFooter(List<Field> fields, List<byte[]> groupDescriptions);
+
+    /** {@return deflate blocks (RFC 1951) that end at a whole byte, and of which none is marked as the last} */
+    byte[] deflate(byte[] content);
+}

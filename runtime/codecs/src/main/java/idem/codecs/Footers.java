@@ -1,0 +1,164 @@
+package idem.codecs;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import idem.api.InputFile;
+import idem.api.InvalidInputException;
+import idem.api.spi.Field;
+import idem.api.spi.Field.Kind;
+import idem.api.spi.TableCodecs.Chunk;
+import idem.api.spi.TableCodecs.Footer;
+import idem.api.spi.TableCodecs.RowGroup;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+//   PAR1 | row groups | the footer, in Thrift | its length, in 4 bytes, little-endian | PAR1
+/** Reads and writes the end of a Parquet file. */
+final class Footers {
+    private static final String MAGIC = "PAR1";
+    private static final String ENCRYPTED_MAGIC = "PARE";
+    private static final int TAIL_BYTES = 8;
+
+    /** It is the same in every build, since it is part of each result. Readers expect this form. */
+    private static final String CREATED_BY = "idem version 1.0.0";
+
+    private Footers() {}
+
+    static byte[] bytesOf(InputFile file) {
+        byte[] tail = new byte[TAIL_BYTES];
+        if (file.size() >= MAGIC.length() + TAIL_BYTES) {
+            file.read(file.size() - TAIL_BYTES, tail, 0, TAIL_BYTES);
+        }
+        String magic = new String(tail, Integer.BYTES, MAGIC.length(), US_ASCII);
+        int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt();
+        if (magic.equals(ENCRYPTED_MAGIC)) {
+            throw encrypted(file);
+        } else if (!magic.equals(MAGIC) || length < 0 || length > file.size() - TAIL_BYTES - MAGIC.length()) {
+            throw new InvalidInputException(
+                    file.name(), "this is not a whole Parquet file; it may have been cut short");
+        }
+        byte[] footer = new byte[length];
+        file.read(file.size() - TAIL_BYTES - length, footer, 0, length);
+        return footer;
+    }
+
+    static Footer read(InputFile file, byte[] footer) throws IOException {
+        FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer), footer.length);
+        if (metadata.isSetEncryption_algorithm()) {
+            throw encrypted(file);
+        }
+        List<Field> fields = new ArrayList<>();
+        List<Integer> firstLeaves = new ArrayList<>();
+        Iterator<SchemaElement> schema = metadata.getSchema().iterator();
+        int leaves = 0;
+        for (int left = schema.next().getNum_children(); left > 0; left--) {
+            SchemaElement column = schema.next();
+            fields.add(Schemas.fieldOf(column));
+            firstLeaves.add(leaves);
+            leaves += skipLeaves(column, schema);
+        }
+        require(!schema.hasNext());
+
+        List<RowGroup> groups = new ArrayList<>();
+        long rows = 0;
+        for (var group : metadata.getRow_groups()) {
+            require(group.getNum_rows() >= 0 && group.getColumnsSize() == leaves);
+            rows = Math.addExact(rows, group.getNum_rows());
+            if (group.getNum_rows() > 0) {
+                List<Chunk> chunks = new ArrayList<>();
+                for (int at = 0; at < fields.size(); at++) {
+                    chunks.add(
+                            fields.get(at).kind() == Kind.UNREADABLE
+                                    ? new Chunk(0, 0, 0, 0)
+                                    : chunk(
+                                            file,
+                                            fields.get(at),
+                                            group.getColumns().get(firstLeaves.get(at)),
+                                            group.getNum_rows()));
+                }
+                groups.add(new RowGroup(group.getNum_rows(), chunks));
+            }
+        }
+        require(rows == metadata.getNum_rows());
+        return new Footer(fields, groups);
+    }
+
+    /** {@return a row group's part of the footer, as plain data} The library reads and writes only whole footers. */
+    static byte[] describe(org.apache.parquet.format.RowGroup group) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Util.writeFileMetaData(new FileMetaData(1, List.of(), group.getNum_rows(), List.of(group)), bytes);
+        return bytes.toByteArray();
+    }
+
+    static byte[] write(List<Field> fields, List<byte[]> groupDescriptions) throws IOException {
+        FileMetaData metadata = new FileMetaData(1, new ArrayList<>(), 0, new ArrayList<>()).setCreated_by(CREATED_BY);
+        metadata.addToSchema(new SchemaElement("schema").setNum_children(fields.size()));
+        for (Field field : fields) {
+            metadata.addToSchema(Schemas.elementOf(field));
+            metadata.addToColumn_orders(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()));
+        }
+        for (byte[] description : groupDescriptions) {
+            FileMetaData one = Util.readFileMetaData(new ByteArrayInputStream(description));
+            metadata.addToRow_groups(one.getRow_groups().getFirst());
+            metadata.setNum_rows(metadata.getNum_rows() + one.getNum_rows());
+        }
+        ByteArrayOutputStream end = new ByteArrayOutputStream();
+        Util.writeFileMetaData(metadata, end);
+        BytesUtils.writeIntLittleEndian(end, end.size());
+        end.writeBytes(MAGIC.getBytes(US_ASCII));
+        return end.toByteArray();
+    }
+
+    private static Chunk chunk(InputFile file, Field field, ColumnChunk chunk, long rows) throws IOException {
+        if (chunk.isSetFile_path() && !chunk.getFile_path().isEmpty()) {
+            throw new InvalidInputException(file.name(), "this only lists other Parquet files; read those instead");
+        }
+        ColumnMetaData metadata = chunk.getMeta_data();
+        long start = metadata.getDictionary_page_offset() > 0
+                ? Math.min(metadata.getDictionary_page_offset(), metadata.getData_page_offset())
+                : metadata.getData_page_offset();
+        long length = metadata.getTotal_compressed_size();
+        require(start >= MAGIC.length() && length > 0 && length <= file.size() - start);
+        require(metadata.getNum_values() == rows && metadata.getType().getValue() == field.storage());
+        return new Chunk(
+                start,
+                start + length,
+                metadata.getTotal_uncompressed_size(),
+                metadata.getCodec().getValue());
+    }
+
+    /** {@return how many columns of values a column is made of} The schema lists its tree depth first. */
+    private static int skipLeaves(SchemaElement column, Iterator<SchemaElement> schema) {
+        int leaves = column.getNum_children() == 0 ? 1 : 0;
+        for (long left = column.getNum_children(); left > 0; left--) {
+            int children = schema.next().getNum_children();
+            left += children;
+            leaves += children == 0 ? 1 : 0;
+        }
+        return leaves;
+    }
+
+    private static InvalidInputException encrypted(InputFile file) {
+        return new InvalidInputException(file.name(), "this Parquet file is encrypted; save it without encryption");
+    }
+
+    private static void require(boolean sound) throws IOException {
+        if (!sound) {
+            throw new IOException("the footer contradicts itself");
+        }
+    }
+}

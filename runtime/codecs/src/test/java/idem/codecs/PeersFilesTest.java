@@ -1,0 +1,180 @@
+package idem.codecs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.api.InputFile;
+import idem.api.InvalidInputException;
+import idem.api.Split;
+import idem.api.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Reads the files that {@code peers.py} had pyarrow and DuckDB write. */
+class PeersFilesTest {
+    static List<String> samples() {
+        return List.of(
+                "pyarrow-snappy",
+                "pyarrow-gzip-plain",
+                "pyarrow-zstd-v2-delta",
+                "pyarrow-lz4-int96",
+                "pyarrow-uncompressed",
+                "duckdb-snappy",
+                "duckdb-zstd-v2");
+    }
+
+    @ParameterizedTest
+    @MethodSource("samples")
+    void readsEveryValueWholeAndInSplits(String name) throws IOException {
+        InputFile file = file(name);
+        assertThat(Sample.assertRows(Table.open(file))).isEqualTo(500);
+        int rows = 0;
+        for (Split split : Table.splits(file, 1)) {
+            assertThat(split.firstRow()).isEqualTo(rows);
+            rows += Sample.assertRows(Table.open(file.only(split), split));
+        }
+        assertThat(rows).isEqualTo(500);
+    }
+
+    @Test
+    void aColumnMayFirstBeReadInAnyRow() throws IOException {
+        for (int row : new int[] {1, 299, 300, 499}) {
+            Table rows = Table.open(file("pyarrow-snappy"));
+            while (rows.row() < row) {
+                rows.next();
+            }
+            assertThat(rows.text("Name")).isEqualTo(Sample.row(row).get(8));
+            assertThat(rows.texts("name")).hasSize(499 - row);
+        }
+    }
+
+    @Test
+    void aSplitReadsOnlyTheColumnsThatWereNamed() throws IOException {
+        InputFile file = file("pyarrow-snappy");
+        List<Split> splits = Table.splits(file, 1, "name", "int32");
+        assertThat(splits).extracting(Split::rows).containsExactly(300L, 200L);
+        assertThat(Table.splits(file, 1 << 20, "name")).hasSize(1);
+        Table rows = Table.open(file.only(splits.get(1)), splits.get(1));
+        rows.next();
+        assertThat(rows.longInteger("int32")).isEqualTo(-1000);
+        assertThatThrownBy(() -> rows.number("float64")).hasMessageEndingWith("float64; name it to splits()");
+        assertThatThrownBy(() ->
+                        Table.open(file.only(splits.get(0)), splits.get(1)).texts("name"))
+                .hasMessageEndingWith("was left out by only(), for another split");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            uint32,   4000000000
+            uint64,   18446744073709551615
+            int8,     -3
+            nothing,  ''
+            uuid,     01234567-89ab-cdef-0123-456789abcdef
+            nan,      NaN
+            nanos,    2027-01-31T18:30:00.123456789Z
+            least,    -9223372036854775808
+            """)
+    void readsOtherTypesBesideNestedOnes(String column, String text) throws IOException {
+        assertThat(Table.open(file("duckdb-types")).texts(column)).containsExactly(text);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            list    | the column list is a list, which can't be read
+            struct  | the column struct is a struct, which can't be read
+            map     | the column map is a map, which can't be read
+            time    | the column time is of the type TIME, which can't be read
+            blob    | the column blob holds bytes that are not UTF-8
+            absent  | the table has no column absent, only list,struct,
+            nothing | row 1: nothing must be an exact whole number of at most 64 bits, but is null
+            digits  | row 1: digits must be an exact whole number of at most 64 bits, but is the text "12"
+            uint64  | row 1: uint64 must be an exact whole number
+            coarse  | row 1: coarse must be an exact whole number
+            nanos   | row 1: nanos must be an exact whole number
+            """)
+    void refusesAColumnByName(String column, String message) {
+        assertThatThrownBy(() -> Table.open(file("duckdb-types"), column).longIntegers(column))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("t.parquet: " + message);
+    }
+
+    @Test
+    void convertsOnlyWhatIsExact() throws IOException {
+        Table rows = Table.open(file("duckdb-types"));
+        assertThatThrownBy(() -> rows.text("int8")).hasMessageEndingWith("call next() first");
+        rows.next();
+        assertThat(rows.longInteger("least")).isEqualTo(Long.MIN_VALUE);
+        assertThat(rows.number("uint64")).isEqualTo(0x1p64);
+        assertThat(rows.date("midnight")).isEqualTo("2027-01-31");
+        assertThatThrownBy(() -> rows.date("nanos")).hasMessageContaining("nanos must be a date");
+        assertThatThrownBy(() -> rows.number("nan")).hasMessageEndingWith("must be a finite number, but is NaN");
+        assertThatThrownBy(() -> rows.number("nothing")).hasMessageEndingWith("must be a finite number, but is null");
+        assertThatThrownBy(() -> rows.unsigned("int8", 9)).hasMessageEndingWith("with no sign, but is -3");
+    }
+
+    @Test
+    void readsRequiredColumnsAndEmptyTablesAndRefusesBrotli() throws IOException {
+        assertThat(Table.open(InputFile.of("part-0000", bytes("pyarrow-required")))
+                        .longIntegers("n"))
+                .isEqualTo(LongStream.range(0, 50).toArray());
+        assertThat(Table.open(file("pyarrow-empty"), "n").next()).isFalse();
+        assertThat(Table.splits(file("pyarrow-empty"), 1)).isEmpty();
+        assertThatThrownBy(() -> Table.open(file("pyarrow-brotli")).numbers("n"))
+                .hasMessageContaining("the column n is compressed with BROTLI");
+    }
+
+    @Test
+    void refusesAFileThatIsCutShort() throws IOException {
+        byte[] whole = bytes("duckdb-snappy");
+        for (int length : new int[] {0, 4, 11, whole.length / 2, whole.length - 1}) {
+            assertThatThrownBy(() -> Table.open(InputFile.of("t.parquet", Arrays.copyOf(whole, length))))
+                    .hasMessageStartingWith("t.parquet: this is not a whole Parquet file");
+        }
+    }
+
+    /** A page with no checksum may give other values, but they are the same each time, and no library's failure shows. */
+    @ParameterizedTest
+    @MethodSource("samples")
+    void aDamagedFileHasOneOutcome(String name) throws IOException {
+        byte[] whole = bytes(name);
+        Random random = new Random(1);
+        int refused = 0;
+        for (int trial = 0; trial < Integer.getInteger("idem.damages", 150); trial++) {
+            byte[] damaged = whole.clone();
+            damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
+            String outcome = outcome(damaged);
+            assertThat(outcome(damaged)).as("trial " + trial).isEqualTo(outcome);
+            refused += outcome.startsWith("t.parquet: ") ? 1 : 0;
+        }
+        assertThat(refused).isPositive();
+    }
+
+    private static String outcome(byte[] bytes) {
+        try {
+            Table rows = Table.open(InputFile.of("t.parquet", bytes));
+            return "read "
+                    + Arrays.deepHashCode(
+                            rows.columns().stream().map(rows::texts).toArray());
+        } catch (InvalidInputException e) {
+            assertThat(e).hasNoCause();
+            return e.getMessage();
+        }
+    }
+
+    private static InputFile file(String name) throws IOException {
+        return InputFile.of("t.parquet", bytes(name));
+    }
+
+    private static byte[] bytes(String name) throws IOException {
+        return Files.readAllBytes(Path.of("src/test/files", name + ".parquet"));
+    }
+}
