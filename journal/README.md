@@ -95,6 +95,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 
 ## Testing
+- [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import org.objectweb.asm.ClassReader;
 
 /**
- * The target that {@code scripts/fuzz} gives to Jazzer. An input that looks like a class file replaces its namesake in a
+ * The target that {@code scripts/fuzz-jars} gives to Jazzer. An input that looks like a class file replaces its namesake in a
  * sound jar, which gets it past the checksums. Any other input is taken as a whole jar.
  */
 public final class JarFuzzer {
