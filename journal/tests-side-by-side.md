@@ -11,10 +11,10 @@ four cores, and the rest ran ten at a time at the lowest priority, which about d
 | classes | count | seconds in all | CPU seconds |
 | --- | --- | --- | --- |
 | the two simulators | 64 | 2,081 | 3,525 |
-| `cluster` | 95 | 1,341 | 1,275 |
+| `cluster` | 97 | 1,341 | 1,275 |
 | `cli` | 26 | 800 | 1,216 |
 | `bench` | 7 | 218 | 634 |
-| all others | 114 | 877 | 1,145 |
+| all others | 112 | 877 | 1,145 |
 
 The CPU times leave out nodes that outlived their parents. They sum to 7,800 s, so 32 cores can't take less than 244 s, and two
 cores not less than 65 minutes. The longest class took 180 s. This run took 307 s, with the cores about 90% busy.
@@ -30,6 +30,9 @@ cores not less than 65 minutes. The longest class took 180 s. This run took 307 
 
 A JVM in a lane is told that it has ten cores. With four, a test that shares the cores among its nodes would have given each node one
 worker thread, and so tested fewer races than before.
+
+The whole of `.ci/run` then took 9 min 31 s from a fresh clone, and all 2,949 tests passed, although other builds and tests had
+brought the machine's load average to 120.
 
 ## Ports
 One test failed in that first run: `MembershipTest` could not listen on its port. `FreePorts` bound a port to see that it was
