@@ -25,6 +25,7 @@
     <module>tools/cli</module>
     <module>bench</module>
     <module>testing/audit</module>
+    <module>testing/fuzzer</module>
     <module>testing/runner</module>
   </modules>
 
