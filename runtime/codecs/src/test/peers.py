@@ -6,6 +6,8 @@
 Sample.java has the same rows.
 """
 
+# mypy: disable-error-code="import-not-found,import-untyped"
+
 import sys
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal, getcontext

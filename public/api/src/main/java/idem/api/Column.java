@@ -16,7 +16,7 @@ public final class Column {
             throw new IllegalArgumentException("a column needs a name");
         }
         int width = storage == Field.FIXED_BYTES ? 16 : 0;
-        this.field = new Field(name, type, kind.ordinal(), storage, width, precision, scale, true);
+        this.field = new Field(name, type, kind, storage, width, precision, scale, true);
     }
 
     /** {@return a column of whole numbers of 32 bits} */

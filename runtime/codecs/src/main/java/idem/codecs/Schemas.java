@@ -129,7 +129,7 @@ final class Schemas {
         return new Field(
                 column.getName(),
                 kind.name().toLowerCase(Locale.ROOT),
-                kind.ordinal(),
+                kind,
                 column.getType().getValue(),
                 column.getType_length(),
                 column.getPrecision(),
@@ -138,6 +138,6 @@ final class Schemas {
     }
 
     private static Field unreadable(SchemaElement column, String type) {
-        return new Field(column.getName(), type, Kind.UNREADABLE.ordinal(), 0, 0, 0, 0, true);
+        return new Field(column.getName(), type, Kind.UNREADABLE, 0, 0, 0, 0, true);
     }
 }

@@ -2,6 +2,7 @@ package idem.reference;
 
 import idem.api.Future;
 import idem.api.Sender;
+import idem.api.spi.TableValues;
 import idem.verifier.ProgramLoader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -54,7 +55,7 @@ final class ValueTypes {
     static boolean admits(Object value) {
         return switch (value) {
             case Enum<?> _, Sender _ -> true;
-            case Record _ -> isProgramClass(value.getClass());
+            case Record _ -> isProgramClass(value.getClass()) || TableValues.contains(value.getClass());
             case Object[] _ -> canHoldCopies(value.getClass());
             default -> !isProgramClass(value.getClass());
         };
@@ -68,7 +69,8 @@ final class ValueTypes {
                 || type.isEnum()
                 || isProgramClass(type)
                 || Tags.BOXES.contains(type)
-                || ARRAY_ELEMENTS.contains(type);
+                || ARRAY_ELEMENTS.contains(type)
+                || TableValues.contains(type);
     }
 
     private static boolean isProgramClass(Class<?> type) {

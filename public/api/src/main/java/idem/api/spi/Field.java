@@ -30,6 +30,13 @@ public record Field(
         UNREADABLE
     }
 
+    /** Describes a column by its kind itself. */
+    @SuppressWarnings("EnumOrdinal") // New kinds go at the end.
+    public Field(
+            String name, String type, Kind kind, int storage, int width, int precision, int scale, boolean optional) {
+        this(name, type, kind.ordinal(), storage, width, precision, scale, optional);
+    }
+
     /** {@return what the values mean} */
     public Kind kind() {
         return KINDS[kindNumber];

@@ -83,7 +83,7 @@ public final class Rollup implements Program {
 
     private static final class ParquetReport implements Report {
         private final Map<Key, Total> totals =
-                new TreeMap<>(Comparator.comparing(Key::region).thenComparing(Key::year));
+                new TreeMap<>(Comparator.comparing(Key::region).thenComparingInt(Key::year));
         private final Publisher results;
 
         ParquetReport(Publisher results) {

@@ -34,7 +34,8 @@ class TablesTest {
     @SimulatedTest(schedules = 10)
     void theRollupGivesDuckDbsTotals(Simulator simulator) {
         Answer answer = simulator.run(Rollup.class, CLAIMS);
-        assertThat(rowsOf(Table.open(InputFile.of("totals.parquet", answer.results().get("totals.parquet")))))
+        assertThat(rowsOf(Table.open(
+                        InputFile.of("totals.parquet", answer.results().get("totals.parquet")))))
                 .hasSizeGreaterThan(10)
                 .isEqualTo(rowsOf(Table.open(CLAIMS, "expected.csv")));
     }
@@ -45,11 +46,12 @@ class TablesTest {
         for (int copy = 0; copy < Copies.SOURCES.size(); copy++) {
             String name = Copies.COPIES.get(copy);
             Table source = Table.open(CLAIMS, Copies.SOURCES.get(copy));
-            Table written = Table.open(new MemoryInput(Map.of(name, answer.results().get(name))), name);
+            Table written =
+                    Table.open(new MemoryInput(Map.of(name, answer.results().get(name))), name);
             assertThat(written.texts("region")).isEqualTo(source.texts("region"));
             assertThat(written.texts("date")).isEqualTo(source.texts("date"));
         }
-        assertThat(answer.text("seen.txt")).startsWith("5000 idem.api.").doesNotContainPattern("@[0-9a-f]{2}");
+        assertThat(answer.text("seen.txt")).matches("5000( ?java.lang.Object@1 1)+");
     }
 
     @Test
@@ -90,7 +92,7 @@ class TablesTest {
             void count(InputFile file);
         }
 
-        record Part(InputFile file, Split split) {}
+        record Part(InputFile file, Split[] splits) {}
 
         @Override
         public void wire(Wiring wiring) {
@@ -113,7 +115,7 @@ class TablesTest {
             int rows = 0;
             StringBuilder seen = new StringBuilder();
             for (Split split : Table.splits(file, 1, "region")) {
-                Future<Integer> count = Idem.task(Copies::count, new Part(file.only(split), split));
+                Future<Integer> count = Idem.task(Copies::count, new Part(file.only(split), new Split[] {split}));
                 rows += count.get();
                 for (Object object :
                         List.of(file, split, Table.open(file, split), COLUMNS[0], TableWriter.of("t.csv", COLUMNS))) {
@@ -125,7 +127,7 @@ class TablesTest {
         }
 
         private static Integer count(Part part) {
-            return Table.open(part.file(), part.split()).texts("region").length;
+            return Table.open(part.file(), part.splits()[0]).texts("region").length;
         }
 
         private record Copying(Table rows, TableWriter table, String name, Publisher results) implements Copier {

@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.api.spi.TableValues;
 import idem.verifier.graph.ValueTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,11 +56,13 @@ final class ClassNames {
                 || isKnownEnum(named)
                 || isProgramClass(named)
                 || Primitives.BOXES.contains(named)
-                || ValueTypes.ELEMENT_TYPES.contains(named);
+                || ValueTypes.ELEMENT_TYPES.contains(named)
+                || TableValues.contains(named);
     }
 
     Class<?> find(long hash) {
         List<String> likely = new ArrayList<>(programClasses);
+        likely.addAll(TableValues.NAMES);
         for (List<Class<?>> types : List.of(ValueTypes.ELEMENT_TYPES, Primitives.BOXES)) {
             for (Class<?> type : types) {
                 likely.add(type.getName());

@@ -6,6 +6,7 @@ import idem.api.Sender;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.api.spi.TableValues;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
@@ -195,7 +196,9 @@ public final class Values {
                 Primitives.write(tag, value, out);
             }
             case Record record
-            when record instanceof Sender || names.isProgramClass(record.getClass()) ->
+            when record instanceof Sender
+                    || names.isProgramClass(record.getClass())
+                    || TableValues.contains(record.getClass()) ->
                 writeClass(RECORD, record.getClass(), out).writeComponents(record, this, out, depth);
             case Enum<?> constant
             when names.isKnownEnum(constant.getDeclaringClass()) -> {

@@ -3,6 +3,7 @@ package idem.verifier.wiring;
 import idem.api.Future;
 import idem.api.Sender;
 import idem.api.spi.Misuse;
+import idem.api.spi.TableValues;
 import idem.verifier.ProgramLoader;
 import idem.verifier.graph.ValueTypes;
 import idem.verifier.heap.Layout;
@@ -62,8 +63,10 @@ final class ValueCopy {
                 canBeElement(elements.getClass().componentType()) ? copyArray(elements, depth) : reject(value);
             case Object array when array.getClass().isArray() -> copyPrimitives(array);
             case Record record
-            when record instanceof Identified || record instanceof Future || record instanceof Sender ->
-                copyRecord(record, depth);
+            when record instanceof Identified
+                    || record instanceof Future
+                    || record instanceof Sender
+                    || TableValues.contains(record.getClass()) -> copyRecord(record, depth);
             case Identified _ -> reject(value);
             case List<?> list -> copyEach(list.size(), list, part);
             case Set<?> set -> new ListedSet(copyEach(set.size(), set, part));
@@ -79,7 +82,8 @@ final class ValueCopy {
                 ? canBeElement(type.componentType())
                 : ValueTypes.isScalar(type)
                         || ValueTypes.ELEMENT_TYPES.contains(type)
-                        || type.getClassLoader() instanceof ProgramLoader;
+                        || type.getClassLoader() instanceof ProgramLoader
+                        || TableValues.contains(type);
     }
 
     private @Nullable Object reject(@Nullable Object value) {
