@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.engine.ports.BlobGoneException;
@@ -7,13 +8,13 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ final class Downloads implements AutoCloseable {
 
     /** Why a result whose holders were all down could not be fetched. The others of that kind are then not waited for in turn. */
     private volatile @Nullable ClusterException away;
+
+    /** Every failure of that kind. */
+    private final Set<Throwable> unreachable = ConcurrentHashMap.newKeySet();
 
     Downloads(ClusterClient client) {
         this(client::fetch, client::hasLiveHolder);
@@ -84,24 +88,27 @@ final class Downloads implements AutoCloseable {
                 .join();
     }
 
-    /** Like {@link #awaitAll}, but returns the names of the results that no disk holds, instead of failing for them. */
-    List<String> awaitSurvivors() {
+    /** Like {@link #awaitAll}, but returns a remark for each result that no live disk holds, instead of failing for it. */
+    Map<String, String> awaitSurvivors() {
         CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
                 .exceptionally(_ -> null)
                 .join();
-        List<String> gone = new ArrayList<>();
+        Map<String, String> remarks = new HashMap<>();
         started.forEach((name, download) -> {
             try {
                 download.join();
             } catch (CompletionException e) {
-                if (!(e.getCause() instanceof ClusterException failure
-                        && failure.getCause() instanceof BlobGoneException)) {
+                if (e.getCause() instanceof ClusterException failure
+                        && failure.getCause() instanceof BlobGoneException) {
+                    remarks.put(name, ResultsReport.MISSING);
+                } else if (unreachable.contains(e.getCause())) {
+                    remarks.put(name, ResultsReport.UNREACHABLE);
+                } else {
                     throw e;
                 }
-                gone.add(name);
             }
         });
-        return gone;
+        return remarks;
     }
 
     @Override
@@ -119,6 +126,7 @@ final class Downloads implements AutoCloseable {
         } catch (ClusterException e) {
             if (!(e.getCause() instanceof BlobGoneException) && !hasLiveHolder.test(blob)) {
                 away = e;
+                unreachable.add(e);
             }
             throw e;
         }

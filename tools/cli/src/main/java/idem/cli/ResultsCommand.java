@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -82,11 +83,21 @@ final class ResultsCommand extends Subcommand {
         }
         List<SavedResult> results = listing.results();
         manifest.prepare(out);
-        List<String> missing = out == null ? List.of() : fetch(client, results, out);
-        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
-        missing.forEach(name -> remarks.put(name, ResultsReport.MISSING));
+        Set<String> unreachable = Set.copyOf(client.unreachable(status.id()));
+        if (out == null) {
+            unreachable.forEach(name -> remarks.put(name, ResultsReport.UNREACHABLE));
+        } else {
+            if (!unreachable.isEmpty()) {
+                Errors.warn(
+                        stderr(),
+                        unreachable.size() + " of the results have no copy on a live node;"
+                                + " waiting up to a minute for any that is down");
+            }
+            remarks.putAll(fetch(client, results, out));
+        }
+        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
         int exitCode = print(
                 new ResultsReport(
                         status.id(),
@@ -215,14 +226,14 @@ final class ResultsCommand extends Subcommand {
         return shortfall.isPresent() ? ExitCode.RUN_FAILED : ExitCode.DONE;
     }
 
-    /** Returns the names of those that no disk holds. */
-    private static List<String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
+    /** Returns a remark for each that could not be had, by its name. */
+    private static Map<String, String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
             throws IOException {
         try (Downloads downloads = new Downloads(client)) {
             results.forEach(result -> downloads.start(result, out));
-            List<String> gone = downloads.awaitSurvivors();
+            Map<String, String> remarks = downloads.awaitSurvivors();
             out.finish();
-            return gone;
+            return remarks;
         }
     }
 }

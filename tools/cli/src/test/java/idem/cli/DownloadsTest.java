@@ -1,8 +1,8 @@
 package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterException;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -34,7 +34,7 @@ class DownloadsTest {
                 downloads.start(new SavedResult("r" + i, new BlobRef("0".repeat(64), 1, List.of(i / 60))), out);
             }
 
-            assertThatThrownBy(downloads::awaitSurvivors).hasMessageContaining("in 60 s");
+            assertThat(downloads.awaitSurvivors().values()).hasSize(60).containsOnly(ResultsReport.UNREACHABLE);
         }
 
         assertThat(waits).hasValueLessThanOrEqualTo(4);

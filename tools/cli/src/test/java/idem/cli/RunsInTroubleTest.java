@@ -84,6 +84,29 @@ class RunsInTroubleTest {
     }
 
     @Test
+    void aResultWithNoCopyLeftIsShownAsUnreachable() throws Exception {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello");
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster));
+                Lookout lookout = new Lookout(client, Duration.ofMillis(50))) {
+            String sha256 = client.results(1).getFirst().blob().sha256();
+            Files.delete(cluster.resolve("node-0/data/blobs/copies").resolve(sha256));
+            DashboardRoutes routes = new DashboardRoutes(client, lookout, cluster);
+            while (!new String(routes.apply("/metrics").body(), StandardCharsets.UTF_8)
+                    .contains("idem_results_unreachable 1.0")) {
+                Thread.sleep(50);
+            }
+        }
+
+        Invocation listing = invoke("results");
+        assertThat(listing.exitCode()).isOne();
+        assertThat(listing.out()).contains("hello.txt  (unreachable)").doesNotContain("has saved");
+        assertThat(listing.err()).contains("1 of the results have no intact copy on a live node");
+        assertThat(succeed("status").out()).contains("! 1 of the 1 results of run 1 are unreachable");
+        assertThat(succeed("status", "--json").out()).contains("\"unreachable_results\":1");
+    }
+
+    @Test
     void aRunWhoseReceiptIsLostIsStillShown() throws IOException {
         succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
         succeed("submit", "hello");

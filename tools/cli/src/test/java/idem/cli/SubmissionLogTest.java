@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
@@ -102,6 +103,7 @@ class SubmissionLogTest {
                 List.of(),
                 List.of(),
                 true,
+                CopyStatus.SOUND,
                 List.of(run),
                 number,
                 List.of(),

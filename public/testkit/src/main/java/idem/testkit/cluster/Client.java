@@ -125,7 +125,7 @@ final class Client {
         var _ = ask(new Request.Status(), Reply.Status.class).thenAccept(reply -> {
             ClusterStatus status = reply.status();
             cluster = status;
-            directory.update(status.nodes());
+            directory.update(status.nodes(), status.voters());
             search.votersAre(status.voters());
             long shown = status.runs().stream().mapToLong(RunStatus::results).sum();
             if (shown < savedBefore) {

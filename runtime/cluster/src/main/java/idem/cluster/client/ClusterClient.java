@@ -287,6 +287,11 @@ public final class ClusterClient implements AutoCloseable {
         return transfer(blobs.fetch(blob), blob.size(), "fetch blob " + blob.sha256(), () -> {});
     }
 
+    /** Lists the names of a run's results of which no live node has a sound copy, as far as the leader knows. */
+    public List<String> unreachable(long run) {
+        return line.ask(new Request.Unreachable(run), Reply.Unreachable.class).names();
+    }
+
     /** Says whether any disk that a blob names was live when the cluster was last asked. */
     public boolean hasLiveHolder(BlobRef blob) {
         return line.directory().live().stream().anyMatch(disk -> blob.holders().contains(disk.id()));

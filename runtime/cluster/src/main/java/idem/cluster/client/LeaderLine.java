@@ -143,7 +143,7 @@ final class LeaderLine {
             era = status.era();
             directory.clear();
         }
-        directory.update(status.nodes());
+        directory.update(status.nodes(), status.voters());
     }
 
     /** @param answer gets the expected reply to any of a request's attempts, also to one that has been given up */

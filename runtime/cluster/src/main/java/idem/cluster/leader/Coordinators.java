@@ -204,6 +204,10 @@ final class Coordinators {
                 .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
         String advice = "start them, or `idem cluster remove` those that are gone for good";
         return switch (holdup.lack()) {
+            case INITIAL_STATE ->
+                "it waits for its program or initial state, which may be on nodes that are out of reach"
+                        + (holdup.disks().isEmpty() ? "" : nodes)
+                        + ", and will fail if no copy is left; " + advice;
             case CHECKPOINT ->
                 "it waits for a checkpoint on nodes that are out of reach"
                         + (holdup.disks().isEmpty() ? "" : nodes)

@@ -4,6 +4,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.store.Catalogue;
+import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.TooFewCopiesException;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -36,15 +36,14 @@ final class Custody {
 
     private final Term term;
     private final Holders holders;
-    private final int firstVoters;
+    private final CurrentPolicy policy;
     private final Set<Naming> namings = new LinkedHashSet<>();
     private final Map<String, Long> givenUpNs = new HashMap<>();
 
-    /** Is told how many voters the cluster began with, or 0 after a recovery, which ends only when its nodes have joined. */
-    Custody(Term term, Holders holders, int firstVoters) {
+    Custody(Term term, Holders holders, CurrentPolicy policy) {
         this.term = term;
         this.holders = holders;
-        this.firstVoters = firstVoters;
+        this.policy = policy;
     }
 
     /** Has an entry committed, or fails with {@link TooFewCopiesException}. */
@@ -72,8 +71,7 @@ final class Custody {
 
     /** Says whether a new cluster's nodes are still joining, and those that have could not make a quorum. */
     boolean awaitsMachines() {
-        Roster roster = term.ledger().roster();
-        return roster.machines(node -> !node.standing().isRetired()) < quorum(roster);
+        return !policy.get().canSave();
     }
 
     void giveUp(List<String> hashes) {
@@ -89,12 +87,6 @@ final class Custody {
                         .map(BlobRef::sha256)
                         .collect(Collectors.toSet()),
                 Set.copyOf(givenUpNs.keySet()));
-    }
-
-    /** The voters elect a leader before they join, and each that has yet to may be another machine. */
-    private int quorum(Roster roster) {
-        int awaited = Math.max(0, firstVoters - roster.disks().size());
-        return Holders.quorumOf(roster.machines(node -> !node.standing().isRetired()) + awaited);
     }
 
     private static final class Naming {
@@ -141,15 +133,11 @@ final class Custody {
             }
         }
 
-        /** A drain does not look at what is saved after it began, so that must be on nodes that stay. */
         private void judge() {
             Roster roster = term.ledger().roster();
-            int quorum = quorum(roster);
-            long staying = Math.min(quorum, roster.machines(NodeRecord::stays));
+            CopyRule quorum = policy.of(roster).quorum();
             List<BlobRef> lacking = blobs.stream()
-                    .filter(blob ->
-                            machinesWith(blob, roster, node -> !node.standing().isRetired()) < quorum
-                                    || machinesWith(blob, roster, NodeRecord::stays) < staying)
+                    .filter(blob -> !quorum.isMetBy(disksWith(blob, roster)))
                     .toList();
             if (lacking.isEmpty()) {
                 verdict.complete(null);
@@ -159,14 +147,11 @@ final class Custody {
         }
 
         /** A disk that has been started again since it answered may have come back old. */
-        private long machinesWith(BlobRef blob, Roster roster, Predicate<NodeRecord> counts) {
+        private List<Integer> disksWith(BlobRef blob, Roster roster) {
             return witnesses.getOrDefault(blob.sha256(), List.of()).stream()
                     .filter(witness -> roster.disks().get(witness.disk()).node() == witness.node())
-                    .map(witness -> roster.disks().get(witness.disk()))
-                    .filter(counts)
-                    .map(node -> node.who().machine())
-                    .distinct()
-                    .count();
+                    .map(NodeRecord::disk)
+                    .toList();
         }
     }
 }

@@ -5,8 +5,9 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.ledger.Roster;
+import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
+import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
@@ -38,6 +39,7 @@ final class DrainAudit {
 
     private final Term term;
     private final Holders holders;
+    private final CurrentPolicy policy;
     private final Custody custody;
     private final RecoveryDesk recovery;
     private final Map<Integer, Survey> surveysByDisk = new HashMap<>();
@@ -52,13 +54,14 @@ final class DrainAudit {
         long askedNs;
         boolean passed;
 
-        /** Whether so few of the machines that stay are up that new results may rest on those that leave. */
+        /** See {@link ReplicationPolicy#isThin}. */
         boolean thin;
     }
 
-    DrainAudit(Term term, Holders holders, Custody custody, RecoveryDesk recovery) {
+    DrainAudit(Term term, Holders holders, CurrentPolicy policy, Custody custody, RecoveryDesk recovery) {
         this.term = term;
         this.holders = holders;
+        this.policy = policy;
         this.custody = custody;
         this.recovery = recovery;
     }
@@ -95,13 +98,12 @@ final class DrainAudit {
     }
 
     /** Repair does not record a further holder of a blob that has enough. */
-    private static boolean isOnRecord(NodeRecord node, Set<String> held, Ledger ledger) {
-        Roster roster = ledger.roster();
-        int needed = copiesNeeded(roster);
+    private boolean isOnRecord(NodeRecord node, Set<String> held, Ledger ledger) {
+        ReplicationPolicy now = policy.of(ledger.roster());
         return ledger.lastingBlobs().stream()
                 .filter(blob -> held.contains(blob.sha256()) && !blob.holders().contains(node.disk()))
-                .allMatch(blob ->
-                        roster.machines(other -> other.stays() && blob.holders().contains(other.disk())) >= needed);
+                .allMatch(blob -> now.afterDrains()
+                        .isMetBy(blob.holders().stream().filter(now::isLive).toList()));
     }
 
     /** Hears of a command to drain a node. One that only carries on with an unfinished drain keeps what that has found. */
@@ -119,7 +121,7 @@ final class DrainAudit {
             round = new Round();
         }
         round.askedNs = nowNs;
-        boolean thin = ledger.roster().machines(NodeRecord::stays) < copiesNeeded(ledger.roster());
+        boolean thin = policy.of(ledger.roster()).isThin();
         if (round.thin && !thin) {
             round.firstAskedNs.clear();
         }
@@ -156,16 +158,14 @@ final class DrainAudit {
         Map<Integer, NodeRecord> staying = ledger.roster().disks().stream()
                 .filter(NodeRecord::stays)
                 .collect(Collectors.toMap(NodeRecord::disk, node -> node));
-        int needed = copiesNeeded(ledger.roster());
+        CopyRule needed = policy.of(ledger.roster()).afterDrains();
         List<BlobRef> lacking = ledger.lastingBlobs().stream()
                 .filter(isOnNode)
-                .filter(blob -> blob.holders().stream()
-                                .flatMap(disk -> Stream.ofNullable(staying.get(disk)))
-                                .filter(holder -> wasReadBack(blob, holder))
-                                .map(holder -> holder.who().machine())
-                                .distinct()
-                                .count()
-                        < needed)
+                .filter(blob -> !needed.isMetBy(blob.holders().stream()
+                        .flatMap(disk -> Stream.ofNullable(staying.get(disk)))
+                        .filter(holder -> wasReadBack(blob, holder))
+                        .map(NodeRecord::disk)
+                        .toList()))
                 .toList();
         Holders.byDisk(lacking).forEach((disk, blobs) -> {
             NodeRecord holder = staying.get(disk);
@@ -204,11 +204,6 @@ final class DrainAudit {
                                             () -> asking.reading.remove(holder.node()));
                         },
                         term.loop());
-    }
-
-    /** A machine that is only down for now stays too. */
-    private static int copiesNeeded(Roster roster) {
-        return Math.clamp(roster.machines(node -> !node.standing().isRetired() && !node.draining()), 1, 2);
     }
 
     private boolean wasReadBack(BlobRef blob, NodeRecord holder) {

@@ -12,6 +12,7 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
@@ -41,6 +42,7 @@ public final class Leadership implements Catalogue {
     private final Health health;
     private final Registrar registrar;
     private final Custody custody;
+    private final CopyCensus census;
     private final Coordinators coordinators;
     private final RunDesk runs;
     private final DrainAudit audit;
@@ -70,17 +72,19 @@ public final class Leadership implements Catalogue {
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
-        this.seats = new SeatKeeper(term, disk, mark, calls, clock);
+        var policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.census = new CopyCensus(term, policy);
+        this.seats = new SeatKeeper(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
-        this.custody = new Custody(term, holders, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.custody = new Custody(term, holders, policy);
         this.coordinators = new Coordinators(term, custody, ports, coordinating);
         health.preside(new Court(term, coordinators));
         this.runs = new RunDesk(term, clock, coordinators, custody, ports);
         this.recovery = new RecoveryDesk(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
-        this.audit = new DrainAudit(term, holders, custody, recovery);
+        this.audit = new DrainAudit(term, holders, policy, custody, recovery);
         this.nodes = new NodeDesk(term, seats, audit);
         this.latecomers = new Latecomers(self, calls);
     }
@@ -132,7 +136,8 @@ public final class Leadership implements Catalogue {
             case Request.Listing listing -> recovery.list(listing);
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();
-            case Request.Status _ -> term.read().thenApply(this::status);
+            case Request.Status _ -> term.read().thenCompose(this::status);
+            case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->
                 term.read()
                         .thenCompose(ledger ->
@@ -194,6 +199,11 @@ public final class Leadership implements Catalogue {
         term.loop().execute(() -> audit.surveyed(disk, begunNs, held));
     }
 
+    @Override
+    public void lacking(Map<String, Set<Integer>> holdersByHash) {
+        census.lacking(holdersByHash);
+    }
+
     public void close() {
         LOG.info("{} no longer leads", term.leader().address());
         health.adjourn();
@@ -218,14 +228,28 @@ public final class Leadership implements Catalogue {
         }
     }
 
-    private Reply status(Ledger ledger) {
+    private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {
+        return census.count(ledger)
+                .thenApply(count -> new Reply.Unreachable(
+                        ledger.run(run).map(count::unreachableResults).orElse(List.of())));
+    }
+
+    /** The seats are those of the moment at which the copies are counted, or a new voter might seem to have its share. */
+    private CompletableFuture<Reply> status(Ledger ledger) {
+        List<Address> voters = seats.addresses();
+        boolean seated = seats.isSettled(ledger.roster());
+        return census.count(ledger).thenApply(count -> status(ledger, voters, seated, count.status()));
+    }
+
+    private Reply status(Ledger ledger, List<Address> voters, boolean seated, CopyStatus copies) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         return new Reply.Status(new ClusterStatus(
                 ledger.era(),
                 term.leader(),
                 ledger.roster().disks(),
-                seats.addresses(),
-                seats.isSettled(ledger.roster()),
+                voters,
+                seated,
+                copies,
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),
                 lacking.keySet().stream()

@@ -88,6 +88,7 @@ final class RecoveryDesk {
                             Request.Cancel _,
                             Request.Status _,
                             Request.Locate _,
+                            Request.Unreachable _,
                             Request.Drained _,
                             Request.Remove _,
                             Request.UpdateIndex _ -> true;

@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +57,7 @@ final class SeatKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
 
     private final Term term;
+    private final CurrentPolicy policy;
     private final SeatDisk disk;
     private final DiskMark mark;
     private final Calls calls;
@@ -80,7 +80,8 @@ final class SeatKeeper {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    SeatKeeper(Term term, SeatDisk disk, DiskMark mark, Calls calls, AwakeClock clock) {
+    SeatKeeper(Term term, CurrentPolicy policy, SeatDisk disk, DiskMark mark, Calls calls, AwakeClock clock) {
+        this.policy = policy;
         this.disk = disk;
         this.mark = mark;
         this.term = term;
@@ -271,19 +272,16 @@ final class SeatKeeper {
         return sinceMs != null && (refusing.contains(seat.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
     }
 
-    private static boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {
+    private boolean isMisplaced(Seat seat, List<Seat> serving, Roster roster) {
         return isDraining(seat, roster) || isSurplus(seat, serving, roster);
     }
 
-    /** Says whether a seat's machine has another, in a group that could do better than to be all on one. */
-    private static boolean isSurplus(Seat seat, List<Seat> serving, Roster roster) {
+    private boolean isSurplus(Seat seat, List<Seat> serving, Roster roster) {
         List<Seat> others =
                 serving.stream().filter(other -> !other.equals(seat)).toList();
-        Set<String> taken = machines(others, roster);
-        return taken.size() > 1
-                && roster.at(seat.address())
-                        .filter(node -> taken.contains(node.who().machine()))
-                        .isPresent();
+        return roster.at(seat.address())
+                .filter(node -> policy.of(roster).isSurplusSeat(node.disk(), disksOf(others, roster)))
+                .isPresent();
     }
 
     private boolean isLeaving(Seat seat, Roster roster) {
@@ -311,23 +309,10 @@ final class SeatKeeper {
                 : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
     }
 
-    /** A group that was founded with several seats on one machine is kept up there, for as long as there is no other. */
     private Stream<NodeRecord> spares(List<Seat> serving, Roster roster) {
-        Set<String> taken = machines(serving, roster);
-        List<NodeRecord> willing = roster.disks().stream()
-                .filter(node -> node.isLive() && !node.draining())
-                .toList();
-        boolean crowded = seats.size() > 1
-                && roster.disks().stream()
-                                .filter(node -> !node.standing().isRetired())
-                                .map(node -> node.who().machine())
-                                .distinct()
-                                .count()
-                        == 1;
-        return willing.stream()
-                .filter(node -> crowded
-                        ? serving.stream().noneMatch(seat -> seat.address().equals(node.address()))
-                        : !taken.contains(node.who().machine()));
+        return policy.of(roster)
+                .spares(disksOf(serving, roster), seats.size())
+                .map(spare -> roster.disks().get(spare.id()));
     }
 
     /** A forfeit ends a term, so the wait is counted from the start of this one. */
@@ -336,11 +321,11 @@ final class SeatKeeper {
                 || clock.millis() >= FIRST_BACK_OFF_MS << Math.min(spare.forfeits() - 1, MOST_DOUBLINGS);
     }
 
-    private static Set<String> machines(List<Seat> seats, Roster roster) {
+    private static List<Integer> disksOf(List<Seat> seats, Roster roster) {
         return seats.stream()
                 .flatMap(seat -> roster.at(seat.address()).stream())
-                .map(node -> node.who().machine())
-                .collect(Collectors.toSet());
+                .map(NodeRecord::disk)
+                .toList();
     }
 
     /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. */

@@ -1,7 +1,11 @@
 package idem.cluster.ledger;
 
+import idem.cluster.store.ReplicationPolicy;
+import idem.cluster.store.Site;
 import idem.cluster.transport.Address;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,13 +35,15 @@ public record Roster(long history, Lineage lineage, int lives, List<NodeRecord> 
                 .findAny();
     }
 
-    /** Counts the machines of some of the nodes. */
-    public long machines(Predicate<NodeRecord> which) {
-        return disks.stream()
-                .filter(which)
-                .map(disk -> disk.who().machine())
-                .distinct()
-                .count();
+    /** Returns where copies go in a cluster of these nodes. See {@link ReplicationPolicy} for the machines that are awaited. */
+    public static ReplicationPolicy policyOf(Collection<NodeRecord> nodes, List<Address> voters, int awaitedMachines) {
+        List<Site> sites = nodes.stream()
+                .filter(node -> !node.standing().isRetired())
+                .map(node -> new Site(node.asDisk(), node.isLive(), node.draining(), voters.contains(node.address())))
+                .toList();
+        Set<Address> unknown = new HashSet<>(voters);
+        sites.forEach(site -> unknown.remove(site.disk().address()));
+        return new ReplicationPolicy(sites, unknown.size(), awaitedMachines);
     }
 
     public List<NodeRecord> changedSince(long version) {

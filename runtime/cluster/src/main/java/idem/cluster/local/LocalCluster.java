@@ -280,7 +280,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
-            awaitJoined(nodes, ClusterStatus::settled);
+            awaitJoined(nodes, ClusterStatus::seated);
             return this;
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
@@ -308,7 +308,7 @@ public final class LocalCluster implements AutoCloseable {
         stampAsOwn();
         if (failures.isEmpty()) {
             try {
-                awaitJoined(nodes, ClusterStatus::settled);
+                awaitJoined(nodes, ClusterStatus::seated);
             } catch (IOException e) {
                 failures.add(String.valueOf(e.getMessage()));
             }

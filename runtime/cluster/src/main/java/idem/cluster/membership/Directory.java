@@ -2,11 +2,13 @@ package idem.cluster.membership;
 
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
 import idem.cluster.overlay.Grid;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Disk;
 import idem.cluster.store.DiskDirectory;
+import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
@@ -36,9 +38,22 @@ public final class Directory implements DiskDirectory {
 
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
     private volatile Index index = Index.EMPTY;
+    private List<Address> voters = List.of();
+
+    /** Is made when it is first wanted, since most changes to a large cluster come while nothing is being stored. */
+    private volatile @Nullable ReplicationPolicy policy;
 
     public Directory(Function<Request.ForLeader, CompletableFuture<Reply>> askLeader) {
         this.askLeader = askLeader;
+    }
+
+    /** Takes in records, and the voters that came with them. */
+    public synchronized void update(List<NodeRecord> records, List<Address> nextVoters) {
+        if (!nextVoters.equals(voters)) {
+            voters = nextVoters;
+            policy = null;
+        }
+        update(records);
     }
 
     /** Takes in records, keeping whichever is newer for each disk. */
@@ -59,6 +74,7 @@ public final class Directory implements DiskDirectory {
                                 NodeRecord::address, Collectors.mapping(NodeRecord::node, Collectors.toList()))),
                 disksOf(known.stream().filter(NodeRecord::isLive)),
                 disksOf(known.stream()));
+        policy = null;
     }
 
     /** Says whether a node's number has gone to another process, as it may once the voters have been restored. */
@@ -72,6 +88,7 @@ public final class Directory implements DiskDirectory {
     /** Forgets every disk, since a recovery has numbered them anew. */
     public synchronized void clear() {
         index = Index.EMPTY;
+        policy = null;
     }
 
     /** Returns null if the node has not been heard of yet, or has been followed by another. */
@@ -133,6 +150,12 @@ public final class Directory implements DiskDirectory {
     }
 
     @Override
+    public ReplicationPolicy policy() {
+        ReplicationPolicy known = policy;
+        return known != null ? known : makePolicy();
+    }
+
+    @Override
     public CompletableFuture<List<Integer>> holdersOf(String sha256) {
         return askLeader.apply(new Request.Locate(sha256)).thenApply(reply -> {
             if (reply instanceof Reply.Located located) {
@@ -140,6 +163,12 @@ public final class Directory implements DiskDirectory {
             }
             throw new UncheckedIOException(new IOException("no leader said where blob " + sha256 + " is"));
         });
+    }
+
+    private synchronized ReplicationPolicy makePolicy() {
+        ReplicationPolicy made = Roster.policyOf(records(), voters, 0);
+        policy = made;
+        return made;
     }
 
     private static NodeRecord newer(NodeRecord one, NodeRecord other) {

@@ -157,7 +157,7 @@ public final class Membership {
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
         seats.mark().learn(draws);
         seats.mark().raiseAndSync(mark);
-        directory.update(whole.changed());
+        directory.update(whole.changed(), latest.voters());
         admitted = self;
         listener.joined(self, whole.stamp().history());
         history = whole.stamp().history();
@@ -167,7 +167,7 @@ public final class Membership {
 
     /** If acting on a view fails, the last one is put back, so that a neighbour sends it again. */
     private void follow(View news) {
-        directory.update(news.changed());
+        directory.update(news.changed(), news.voters());
         search.votersAre(news.voters());
         if (!news.voters().equals(transport.grid().voters())) {
             LOG.info("the voters are now {}", news.voters());

@@ -12,7 +12,7 @@ import java.util.Optional;
  *
  * @param nodes every disk that has ever joined, by its number
  * @param voters where the control group's seats are
- * @param settled whether every one of those seats is serving, with no change under way
+ * @param seated whether every one of those seats is serving, with no change under way
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
@@ -22,7 +22,8 @@ public record ClusterStatus(
         Leader leader,
         List<NodeRecord> nodes,
         List<Address> voters,
-        boolean settled,
+        boolean seated,
+        CopyStatus copies,
         List<RunStatus> runs,
         long lastRun,
         List<Forgotten> forgottenRuns,
@@ -34,6 +35,11 @@ public record ClusterStatus(
             return "that may mean run " + identity + ", which a disk knows and the cluster has forgotten;"
                     + " run `idem cluster recover`";
         }
+    }
+
+    /** Says whether the cluster bears the loss of any minority of its voters: all are serving, and a majority has each blob. */
+    public boolean settled() {
+        return seated && copies.underReplicated() == 0;
     }
 
     /** Lists the identities of the forgotten runs. */

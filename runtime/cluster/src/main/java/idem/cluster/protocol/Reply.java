@@ -85,6 +85,8 @@ public sealed interface Reply {
 
     record Located(List<Integer> holders) implements Reply {}
 
+    record Unreachable(List<String> names) implements Reply {}
+
     record Listed(RunListing run) implements Reply {}
 
     record IndexUpdates(List<IndexUpdate> updates) implements Reply {}

@@ -161,6 +161,9 @@ public sealed interface Request {
 
     record Locate(String sha256) implements ForLeader {}
 
+    /** Asks which of a run's results have no sound copy on a live node. */
+    record Unreachable(long run) implements ForLeader {}
+
     record Drain(Address node, boolean draining) implements ForLeader {}
 
     /** Is answered with {@link Reply.NotYet} while a run or a saved result depends on a draining node. */

@@ -179,6 +179,11 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
+        public int uploadsPerResult() {
+            return Math.max(Blobs.super.uploadsPerResult(), disks.policy().mostCopies() - 1);
+        }
+
+        @Override
         public long fetchedBytes() {
             return headway.bytes();
         }
@@ -193,8 +198,7 @@ public final class BlobStore implements AutoCloseable {
             return layers.seemsSound(epoch, checkpoint)
                     && !shortOfCopies.contains(checkpoint)
                     && restarts.noneSince(epoch, checkpoint.holders())
-                    && disks.liveMachines(checkpoint.holders()) >= disks.reachableCopies()
-                    && !disks.canMoveOffDraining(checkpoint.holders());
+                    && !disks.policy().wouldImproveCheckpoint(checkpoint.holders());
         }
 
         @Override

@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import idem.engine.ports.BlobRef;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,4 +37,7 @@ public interface Catalogue {
 
     /** Hears the hashes of a disk's lasting copies, sound or not, as it has listed them since {@code begunNs}. */
     void surveyed(int disk, long begunNs, Set<String> held);
+
+    /** Hears, for each wanted blob that has any, the holders on record that a survey found without a sound copy. */
+    void lacking(Map<String, Set<Integer>> holdersByHash);
 }

@@ -17,6 +17,9 @@ public interface DiskDirectory {
     /** Says whether an operator means to stop a disk's node. Its copies can be read, but no longer count. */
     boolean isDraining(int disk);
 
+    /** Returns where copies go, among these disks. */
+    ReplicationPolicy policy();
+
     /** Returns the number of the latest process to have served a disk, or -1. */
     int nodeOf(int disk);
 

@@ -7,12 +7,10 @@ import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's disks as one process sees them: how to ask them, and which have lately been slow to answer. */
 final class Disks {
-    private static final int COPIES = 3;
+
     static final RecordCodec<BlobRequest.Addressed> REQUESTS = RecordCodec.of(BlobRequest.Addressed.class);
     static final RecordCodec<BlobAnswer> ANSWERS = RecordCodec.of(BlobAnswer.class);
     /** For a request whose caller hedges instead of waiting. It only frees what a lost request holds. */
@@ -33,13 +31,7 @@ final class Disks {
 
     private static final long SHUN_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private record View(
-            List<Disk> liveList,
-            List<Disk> knownList,
-            Set<Integer> live,
-            Map<Integer, Disk> known,
-            int copies,
-            int reachableCopies) {}
+    private record View(List<Disk> liveList, List<Disk> knownList, Set<Integer> live, Map<Integer, Disk> known) {}
 
     private final Transport transport;
     private final DiskDirectory directory;
@@ -49,7 +41,7 @@ final class Disks {
     private final Map<Integer, Long> answeredNs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> shunnedNs = new ConcurrentHashMap<>();
     private final AtomicLong piecesStored = new AtomicLong();
-    private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of(), 1, 1);
+    private volatile View view = new View(List.of(), List.of(), Set.of(), Map.of());
 
     Disks(Transport transport, DiskDirectory directory, Loop loop) {
         this.loop = loop;
@@ -60,6 +52,10 @@ final class Disks {
 
     DiskDirectory directory() {
         return directory;
+    }
+
+    ReplicationPolicy policy() {
+        return directory.policy();
     }
 
     Loop loop() {
@@ -132,37 +128,6 @@ final class Disks {
         return disk.address().equals(transport.self().address());
     }
 
-    /** Counts machines that are merely unreachable too: a node that is cut off must not take itself for a majority. */
-    int copies() {
-        return view().copies;
-    }
-
-    /** Returns how many copies the live machines can hold, beyond which writing again gains nothing. */
-    int reachableCopies() {
-        return view().reachableCopies;
-    }
-
-    /** Says whether some holder is draining, and enough machines stay that a new blob would be on none that is. */
-    boolean canMoveOffDraining(Collection<Integer> holders) {
-        return holders.stream().anyMatch(directory::isDraining)
-                && liveMachines(view().live.stream()
-                                .filter(id -> !directory.isDraining(id))
-                                .toList())
-                        >= copies();
-    }
-
-    /** Counts the machines on which a blob's holders are alive. */
-    int liveMachines(Collection<Integer> holders) {
-        View now = view();
-        return (int) holders.stream()
-                .filter(now.live::contains)
-                .map(now.known::get)
-                .filter(Objects::nonNull)
-                .map(Disk::machine)
-                .distinct()
-                .count();
-    }
-
     /** Returns the live disks in a ring that starts after {@code own}, with its neighbours in the grid first. */
     List<Disk> around(int own) {
         Disk disk = find(own);
@@ -209,14 +174,6 @@ final class Disks {
                 : ring(live.get(Math.floorMod(sha256.hashCode(), live.size())).id(), "", List.of());
     }
 
-    static int copiesOn(long machines) {
-        return Math.clamp(machines, 1, COPIES);
-    }
-
-    private static int copiesOn(Collection<Disk> disks) {
-        return copiesOn(disks.stream().map(Disk::machine).distinct().count());
-    }
-
     private View view() {
         View last = view;
         List<Disk> live = directory.live();
@@ -225,8 +182,7 @@ final class Disks {
             Map<Integer, Disk> byId = new HashMap<>();
             Stream.concat(known.stream(), live.stream()).forEach(disk -> byId.put(disk.id(), disk));
             Set<Integer> liveIds = live.stream().map(Disk::id).collect(Collectors.toSet());
-            last = new View(
-                    List.copyOf(live), List.copyOf(known), liveIds, byId, copiesOn(byId.values()), copiesOn(live));
+            last = new View(List.copyOf(live), List.copyOf(known), liveIds, byId);
             view = last;
         }
         return last;

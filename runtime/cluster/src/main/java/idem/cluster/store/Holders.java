@@ -24,11 +24,6 @@ public final class Holders {
         this.disks = disks;
     }
 
-    /** Returns how many of so many machines must have synced a blob. */
-    public static int quorumOf(long machines) {
-        return Disks.copiesOn(machines) / 2 + 1;
-    }
-
     /**
      * Yields the hashes of those blobs of which a disk has a sound copy, or none if it is silent. It never fails.
      *

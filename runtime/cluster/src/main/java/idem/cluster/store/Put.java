@@ -15,17 +15,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one blob onto a majority of its machines. The leader records a lasting blob only if that majority is of machines that
- * stay, as far as so many are live, so the put of one waits for the same.
+ * Gets one blob onto the quorum that the {@link ReplicationPolicy} asks for.
  *
- * <p>It keeps three uploads going. One that fails or stalls is replaced by an upload to the next disk, though it still
+ * <p>It keeps an upload going for each copy of the policy's target. One that fails or stalls is replaced by an upload to the next disk, though it still
  * counts if it succeeds after all. Patience doubles with each replacement for a stall, so that a cluster in which every
  * disk is slow is not given ever more to write.
  */
@@ -88,9 +86,11 @@ final class Put {
     }
 
     private void review() {
-        if (machinesOf(inState(Upload.State.SYNCED)).size() >= quorum()
-                && machinesOf(staying(inState(Upload.State.SYNCED))).size() >= stayingQuorum()) {
-            stored = new BlobRef(content.sha256(), content.bytes().length, holders(disks.copies()));
+        ReplicationPolicy policy = disks.policy();
+        CopyRule quorum = policy.quorum(content.shelf());
+        CopyRule target = policy.target(content.shelf());
+        if (quorum.isMetBy(idsOf(inState(Upload.State.SYNCED)))) {
+            stored = new BlobRef(content.sha256(), content.bytes().length, holders(target));
             operation.result.complete(stored);
             reviewTrailing();
             // A disk that stalls behind the quorum is shunned too, so that the next put passes it over.
@@ -99,11 +99,11 @@ final class Put {
             var _ = fullyHeld.thenRun(stall::cancel);
             return;
         }
-        Optional<String> shortage = wasShort ? Optional.empty() : shortage();
+        Optional<String> shortage = wasShort ? Optional.empty() : shortage(quorum);
         shortage.ifPresent(onShortage);
         wasShort |= shortage.isPresent();
         giveUpOnStalls();
-        startUploads(disks.copies());
+        startUploads(target);
     }
 
     private void uploadEnded() {
@@ -122,23 +122,6 @@ final class Put {
         }
     }
 
-    private int quorum() {
-        return disks.copies() / 2 + 1;
-    }
-
-    private long stayingQuorum() {
-        return machinesUpToQuorum(disks.directory().live().stream().filter(this::stays));
-    }
-
-    private long machinesUpToQuorum(Stream<Disk> some) {
-        return some.map(Disk::machine).distinct().limit(quorum()).count();
-    }
-
-    /** Any disk will do for a checkpoint, which a later one replaces. */
-    private boolean stays(Disk disk) {
-        return content.shelf() instanceof Shelf.Checkpoint || !disks.directory().isDraining(disk.id());
-    }
-
     private void giveUpOnStalls() {
         List<Upload> stalled =
                 hopeful().filter(upload -> upload.isStalled(patienceNs)).toList();
@@ -148,23 +131,15 @@ final class Put {
         }
     }
 
-    private void startUploads(int copies) {
-        Set<String> machines = machinesOf(hopeful());
-        Set<String> staying = machinesOf(staying(hopeful()));
-        long stayingQuorum = stayingQuorum();
-        if (machines.size() >= copies && staying.size() >= stayingQuorum) {
-            return;
-        }
-        for (Disk disk : candidates.get()) {
-            boolean addsCopy = machines.size() < copies && !machines.contains(disk.machine());
-            boolean addsStaying = staying.size() < stayingQuorum && stays(disk) && !staying.contains(disk.machine());
-            if ((addsCopy || addsStaying) && isWorthTrying(disk)) {
-                machines.add(disk.machine());
-                if (stays(disk)) {
-                    staying.add(disk.machine());
-                }
-                uploads.put(disk.id(), new Upload(disks, disk, content, this::uploadEnded));
-            }
+    private void startUploads(CopyRule target) {
+        List<Integer> begun = idsOf(hopeful());
+        if (target.wantsMoreThan(begun)) {
+            target.additions(
+                            begun,
+                            candidates.get().stream()
+                                    .filter(this::isWorthTrying)
+                                    .toList())
+                    .forEach(disk -> uploads.put(disk.id(), new Upload(disks, disk, content, this::uploadEnded)));
         }
     }
 
@@ -176,36 +151,26 @@ final class Put {
     }
 
     /** Says why, if so many disks have refused the blob that the rest are no quorum. */
-    private Optional<String> shortage() {
+    private Optional<String> shortage(CopyRule quorum) {
         inState(Upload.State.UNWRITABLE).forEach(upload -> refusals.put(upload.disk(), upload.why()));
         inState(Upload.State.SYNCED).map(Upload::disk).forEach(refusals::remove);
-        if (refusals.isEmpty()) {
-            return Optional.empty();
-        }
-        List<Disk> able = disks.directory().known().stream()
-                .filter(disk -> !refusals.containsKey(disk))
-                .toList();
-        String noMore = " machines can store any more (" + refusals.firstEntry().getValue() + ")";
-        if (machinesUpToQuorum(able.stream()) < quorum()) {
-            return Optional.of("fewer than " + quorum() + noMore + "; free some space, or add nodes");
-        }
-        return machinesUpToQuorum(able.stream().filter(this::stays)) < stayingQuorum()
-                ? Optional.of("too few undrained" + noMore + "; free some space, add nodes, or undo a drain")
-                : Optional.empty();
+        return refusals.isEmpty()
+                ? Optional.empty()
+                : quorum.shortage(
+                        refusals.keySet().stream().map(Disk::id).collect(Collectors.toSet()),
+                        refusals.firstEntry().getValue());
     }
 
-    /** Returns the synced disks, those that stay first, and then the likeliest of the others, one for each machine. */
-    private List<Integer> holders(int copies) {
-        Map<String, Integer> byMachine = new LinkedHashMap<>();
-        Stream.of(
-                        staying(inState(Upload.State.SYNCED)),
-                        inState(Upload.State.SYNCED),
-                        hopeful(),
-                        inState(Upload.State.SENDING))
-                .flatMap(Function.identity())
-                .forEach(upload -> byMachine.putIfAbsent(
-                        upload.disk().machine(), upload.disk().id()));
-        return byMachine.values().stream().limit(copies).toList();
+    /** Returns the synced disks, and then the likeliest of the others, as far as they add to the target. */
+    private List<Integer> holders(CopyRule target) {
+        List<Integer> synced = idsOf(inState(Upload.State.SYNCED));
+        List<Disk> trailing = Stream.concat(hopeful(), inState(Upload.State.SENDING))
+                .map(Upload::disk)
+                .toList();
+        return Stream.concat(
+                        synced.stream(),
+                        target.additions(synced, trailing).stream().map(Disk::id))
+                .toList();
     }
 
     private Stream<Upload> hopeful() {
@@ -222,11 +187,7 @@ final class Put {
                         && !disks.directory().isRetired(upload.disk().id()));
     }
 
-    private Stream<Upload> staying(Stream<Upload> some) {
-        return some.filter(upload -> stays(upload.disk()));
-    }
-
-    private static Set<String> machinesOf(Stream<Upload> uploads) {
-        return uploads.map(upload -> upload.disk().machine()).collect(Collectors.toCollection(HashSet::new));
+    private static List<Integer> idsOf(Stream<Upload> uploads) {
+        return uploads.map(upload -> upload.disk().id()).toList();
     }
 }

@@ -15,12 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps three copies of every lasting blob, and collects what nothing needs. The leader runs one while it leads.
+ * Keeps the copies of every lasting blob that the {@link ReplicationPolicy} asks for, and collects what nothing needs. The leader runs one while it leads.
  *
  * <p>Each round surveys a few disks, <em>then</em> reads the catalogue, and then acts. In that order, a blob that a
  * survey saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  * when that is back, is not given the last of a disk's room.
  */
 public final class Repairer implements AutoCloseable {
+    private static final Shelf LASTING = new Shelf.Lasting();
     private static final Duration ROUND = Duration.ofMillis(500);
 
     private static final int COPIES_AT_ONCE = 32;
@@ -72,7 +74,7 @@ public final class Repairer implements AutoCloseable {
     private final Map<Integer, Long> copyingBytes = new HashMap<>();
 
     private int copying;
-    /** The blobs that this round has yet to look at. */
+    /** The blobs that this round has yet to look at. Those with the fewest copies come first. */
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
     private Map<String, BlobRef> wantedBefore = Map.of();
@@ -126,8 +128,17 @@ public final class Repairer implements AutoCloseable {
         bytesByDisk.clear();
         blobs.values().forEach(blob -> blob.holders().forEach(disk -> count(blob, disk)));
         failed.retainAll(blobs.keySet());
+        catalogue.lacking(lacking.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, holders -> Set.copyOf(holders.getValue()))));
+        CopyRule target = disks.policy().target(LASTING);
         unreviewed = Stream.concat(
-                        blobs.values().stream().filter(blob -> !failed.contains(blob.sha256())),
+                        blobs.values().stream()
+                                .filter(blob -> !failed.contains(blob.sha256()) && target.wantsMoreThan(sound(blob)))
+                                .collect(Collectors.groupingBy(
+                                        blob -> sound(blob).size(), TreeMap::new, Collectors.toList()))
+                                .values()
+                                .stream()
+                                .flatMap(List::stream),
                         failed.stream().map(blobs::get))
                 .toList()
                 .iterator();
@@ -195,13 +206,10 @@ public final class Repairer implements AutoCloseable {
 
     /** Finds or makes one more copy if the blob is short of one. */
     private void repair(BlobRef blob) {
-        Set<Integer> without = lacking.getOrDefault(blob.sha256(), Set.of());
-        List<Integer> sound = blob.holders().stream()
-                .filter(id -> disks.isLive(id) && !without.contains(id))
-                .toList();
-        List<Integer> staying =
-                sound.stream().filter(id -> !disks.directory().isDraining(id)).toList();
-        if (disks.liveMachines(staying) >= disks.reachableCopies()) {
+        ReplicationPolicy policy = disks.policy();
+        CopyRule target = policy.target(LASTING);
+        List<Integer> sound = sound(blob);
+        if (!target.wantsMoreThan(sound)) {
             return;
         }
         List<Integer> found = unrecorded.getOrDefault(blob.sha256(), Set.of()).stream()
@@ -214,31 +222,23 @@ public final class Repairer implements AutoCloseable {
         if (sound.isEmpty()) {
             return;
         }
-        Set<String> used = staying.stream()
-                .map(disks::find)
-                .filter(Objects::nonNull)
-                .map(Disk::machine)
-                .collect(Collectors.toSet());
-        boolean standIn = used.size() >= 2 && machinesThatMayKeep(blob, without) >= disks.copies();
-        disks.ringFor(blob.sha256()).stream()
-                .filter(disk ->
-                        !used.contains(disk.machine()) && !disks.directory().isDraining(disk.id()))
+        boolean standIn = policy.quorum().isMetBy(sound)
+                && target.isMetBy(notLacking(blob).toList());
+        List<Disk> candidates = disks.ringFor(blob.sha256()).stream()
                 .filter(disk -> !resting.contains(disk.id()) && !(standIn && tight.contains(disk.id())))
+                .toList();
+        target.additions(sound, candidates).stream()
                 .findFirst()
-                .ifPresent(target -> track(blob, copy(blob, target, standIn)));
+                .ifPresent(disk -> track(blob, copy(blob, disk, standIn)));
     }
 
-    /** Counts the holders' machines, live or not, but for those that have left, are leaving or have lost their copies. */
-    private long machinesThatMayKeep(BlobRef blob, Set<Integer> without) {
-        return blob.holders().stream()
-                .filter(id -> !without.contains(id)
-                        && !disks.directory().isRetired(id)
-                        && !disks.directory().isDraining(id))
-                .map(disks::find)
-                .filter(Objects::nonNull)
-                .map(Disk::machine)
-                .distinct()
-                .count();
+    private List<Integer> sound(BlobRef blob) {
+        return notLacking(blob).filter(disks.policy()::isLive).toList();
+    }
+
+    private Stream<Integer> notLacking(BlobRef blob) {
+        Set<Integer> without = lacking.getOrDefault(blob.sha256(), Set.of());
+        return blob.holders().stream().filter(id -> !without.contains(id));
     }
 
     /** Returns how many bytes the disk has with this blob. */

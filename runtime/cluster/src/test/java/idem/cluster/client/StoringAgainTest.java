@@ -13,6 +13,7 @@ import idem.cluster.ledger.Standing;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -98,6 +99,7 @@ class StoringAgainTest {
                         List.of(node),
                         List.of(node.address()),
                         true,
+                        CopyStatus.SOUND,
                         List.copyOf(runs),
                         runs.size(),
                         List.of(),

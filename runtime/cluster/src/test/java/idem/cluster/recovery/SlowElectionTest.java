@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
@@ -54,7 +55,16 @@ class SlowElectionTest {
             case Request.WhoLeads _ -> new Reply.Redirect(isElected() ? leader : null);
             case Request.Status _ ->
                 new Reply.Status(new ClusterStatus(
-                        Era.FIRST, leader, List.of(), List.of(self), true, List.of(), 0, List.of(), List.of()));
+                        Era.FIRST,
+                        leader,
+                        List.of(),
+                        List.of(self),
+                        true,
+                        CopyStatus.SOUND,
+                        List.of(),
+                        0,
+                        List.of(),
+                        List.of()));
             default -> new Reply.Done();
         };
     }

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 /** Real stores on real sockets and folders, with the control group's view of them set by the test. */
 final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
+    final Set<Integer> voters = ConcurrentHashMap.newKeySet();
     final Set<Integer> draining = ConcurrentHashMap.newKeySet();
     /** New holders are recorded once this is done. */
     volatile CompletableFuture<?> commits = CompletableFuture.completedFuture(null);
@@ -219,6 +220,18 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     public boolean isDraining(int disk) {
         return draining.contains(disk);
     }
+
+    @Override
+    public ReplicationPolicy policy() {
+        List<Site> sites = known().stream()
+                .map(disk -> new Site(
+                        disk, !suspected.contains(disk.id()), isDraining(disk.id()), voters.contains(disk.id())))
+                .toList();
+        return new ReplicationPolicy(sites, 0, 0);
+    }
+
+    @Override
+    public void lacking(Map<String, Set<Integer>> holdersByHash) {}
 
     @Override
     public boolean isRetired(int disk) {

@@ -175,6 +175,7 @@ public final class Coordinator {
             case Report.Ended ended -> outcomes.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
+            case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full -> dealAgain(known, node, full);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
         }
@@ -441,6 +442,13 @@ public final class Coordinator {
                         .toList());
         if (outage.favoursStartingAfresh(now.state.course())) {
             startAfresh(now, away.shard(), away.incarnation());
+        }
+    }
+
+    private void awaitInitialState(Known now, Report.InitialStateAway away) {
+        if (now.state.course().isCurrent(away.shard(), away.incarnation())) {
+            // Repair may have moved the blobs since they were submitted, so any node that is away may have them.
+            await(Holdup.Lack.INITIAL_STATE, disksOf(away()));
         }
     }
 

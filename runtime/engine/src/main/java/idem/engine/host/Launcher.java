@@ -33,7 +33,9 @@ final class Launcher {
     private List<BlobRef> packs = List.of();
     private long fetchedBytes;
 
-    private record Fetch(int incarnation, long deadlineNs, List<CompletableFuture<byte[]>> layers) {
+    /** @param submitted completes with the program, and with the shard's initial state if it needs that */
+    private record Fetch(
+            int incarnation, long deadlineNs, CompletableFuture<?> submitted, List<CompletableFuture<byte[]>> layers) {
         boolean isLost() {
             return layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally)
                     && lackOfMemory().isEmpty();
@@ -48,10 +50,14 @@ final class Launcher {
         }
 
         Fetch renewedAt(long nowNs) {
-            return new Fetch(incarnation, nowNs + PATIENCE_NS, layers);
+            return new Fetch(incarnation, nowNs + PATIENCE_NS, submitted, layers);
         }
 
-        boolean isFetched() {
+        boolean isOver() {
+            return submitted.isDone() && hasLayers();
+        }
+
+        boolean hasLayers() {
             return layers.stream().allMatch(layer -> layer.isDone() && !layer.isCompletedExceptionally());
         }
     }
@@ -94,6 +100,7 @@ final class Launcher {
                 new Fetch(
                         runner.incarnation(),
                         nanoClock.getAsLong() + PATIENCE_NS,
+                        fromPacks ? contents.getFirst() : world,
                         contents.subList(fromPacks ? 1 : 0, contents.size())));
         if (fromPacks) {
             var _ = world.thenRun(() -> failIfLost(contents.getFirst(), runner));
@@ -132,7 +139,7 @@ final class Launcher {
 
     void tick() {
         prefetches.dropStale();
-        fetches.values().removeIf(Fetch::isFetched);
+        fetches.values().removeIf(Fetch::isOver);
     }
 
     void cancelAll() {
@@ -152,10 +159,10 @@ final class Launcher {
                 .findAny();
     }
 
-    /** Lists the shards whose checkpoints can't be had, for now or for good. */
+    /** Lists the shards whose checkpoints or initial states can't be had, for now or for good. */
     List<Report> losses() {
         long nowNs = nanoClock.getAsLong();
-        fetches.values().removeIf(Fetch::isFetched);
+        fetches.values().removeIf(Fetch::isOver);
         long before = fetchedBytes;
         fetchedBytes = blobs.fetchedBytes();
         if (fetchedBytes > before) {
@@ -166,7 +173,10 @@ final class Launcher {
             if (fetch.isLost()) {
                 losses.add(new Report.CheckpointLost(index, fetch.incarnation()));
             } else if (nowNs - fetch.deadlineNs() > 0) {
-                losses.add(new Report.CheckpointAway(index, fetch.incarnation()));
+                losses.add(
+                        fetch.hasLayers()
+                                ? new Report.InitialStateAway(index, fetch.incarnation())
+                                : new Report.CheckpointAway(index, fetch.incarnation()));
             }
         });
         return losses;

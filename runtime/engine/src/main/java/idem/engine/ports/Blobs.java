@@ -21,6 +21,11 @@ public interface Blobs {
         return putLasting(content);
     }
 
+    /** Says to how many other machines a result is sent at once. */
+    default int uploadsPerResult() {
+        return 2;
+    }
+
     /** Fetches and verifies a blob, or fails with {@link BlobGoneException}. */
     CompletableFuture<byte[]> get(BlobRef blob);
 

@@ -99,6 +99,9 @@ public sealed interface Report {
     /** Nothing of the shard's checkpoint has come for a long time, though it may be on disks that are only away. */
     record CheckpointAway(int shard, int incarnation) implements Report {}
 
+    /** Likewise, for the program or for the state that the wiring gave the shard. Nothing can compute those again. */
+    record InitialStateAway(int shard, int incarnation) implements Report {}
+
     /**
      * The run has filled a node, whose host has stopped its shards and waits for them to get new owners.
      *

@@ -9,6 +9,8 @@ import java.util.List;
  */
 public record Holdup(Lack lack, List<Integer> disks) {
     public enum Lack {
+        /** Every copy of the program, or of the state that it starts from, is out of reach. The run fails if they are gone. */
+        INITIAL_STATE,
         /** Every copy of a checkpoint is out of reach. In the end the run starts again without it. */
         CHECKPOINT,
         /** The run has filled the nodes that are left. */

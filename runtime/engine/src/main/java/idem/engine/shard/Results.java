@@ -42,9 +42,8 @@ final class Results {
     private static final int HELD_BYTES_PER_QUEUE_BYTE = 4;
 
     /** The network has a copy of one piece of a result for each other disk, until that disk answers. */
-    private static final int COPIES_ON_THE_WAY = 2;
-
     private static final int PIECE_BYTES = 1 << 20;
+
     private static final long RETRY_NS = 300_000_000;
 
     /** The run starts afresh if the bytes that only the store has can't be had for so long. */
@@ -214,7 +213,9 @@ final class Results {
             } else if (result.content == null && seen == 0) {
                 fetch(result);
             }
-            copiedBytes += isStored(result) ? 0 : (long) COPIES_ON_THE_WAY * Math.min(result.bytes(), PIECE_BYTES);
+            copiedBytes += isStored(result)
+                    ? 0
+                    : (long) world.blobs().uploadsPerResult() * Math.min(result.bytes(), PIECE_BYTES);
             if (++seen == MOST_IN_FLIGHT) {
                 break;
             }

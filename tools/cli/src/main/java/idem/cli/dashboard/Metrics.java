@@ -3,6 +3,7 @@ package idem.cli.dashboard;
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.protocol.Vitals;
@@ -40,7 +41,10 @@ public final class Metrics {
 
     private void addCluster(Inspection inspection) {
         boolean settled = inspection.status().settled();
-        gauge("control.settled", "Whether every voter is serving", Tags.empty(), settled ? 1 : 0);
+        gauge("control.settled", "Whether every voter is serving, and has its copies", Tags.empty(), settled ? 1 : 0);
+        CopyStatus copies = inspection.status().copies();
+        gauge("results.unreachable", "Saved results with no copy on a live node", Tags.empty(), copies.unreachable());
+        gauge("blobs.underreplicated", "Saved files that are short of copies", Tags.empty(), copies.underReplicated());
         for (NodeRecord node : inspection.status().nodes()) {
             if (!node.standing().isRetired()) {
                 Tags tags = Tags.of("node", node.address().toString());

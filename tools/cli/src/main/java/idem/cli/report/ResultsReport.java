@@ -20,6 +20,7 @@ public record ResultsReport(
         long run, String identity, String phase, String error, List<SavedResult> results, Map<String, String> remarks) {
     public static final String UNCONFIRMED = "unconfirmed";
     public static final String MISSING = "missing";
+    public static final String UNREACHABLE = "unreachable";
     public static final String DISPUTED = "disputed";
 
     /** The phase of a run whose end no disk shows. */
@@ -35,7 +36,7 @@ public record ResultsReport(
                         Table.printable(result.name()),
                         remarks.containsKey(result.name()) ? "  (" + remarks.get(result.name()) + ")" : ""))
                 .collect(Collectors.joining());
-        String doubts = Stream.of(UNCONFIRMED, MISSING, DISPUTED)
+        String doubts = Stream.of(UNCONFIRMED, UNREACHABLE, MISSING, DISPUTED)
                 .filter(remarks::containsValue)
                 .map(remark -> count(remark) + " " + remark)
                 .collect(Collectors.joining(", "));
@@ -63,6 +64,10 @@ public record ResultsReport(
         if (remarks.containsValue(DISPUTED)) {
             return Optional.of("the disks give two hashes for " + count(DISPUTED)
                     + " of the names, so those are left out; suspect a machine, and run the program again");
+        }
+        if (remarks.containsValue(UNREACHABLE)) {
+            return Optional.of(count(UNREACHABLE) + " of the results have no intact copy on a live node; start the"
+                    + " nodes that `idem status` shows as down, or run the program again");
         }
         return Optional.of(count(MISSING) + " of the results have no intact copy " + advice)
                 .filter(_ -> remarks.containsValue(MISSING));

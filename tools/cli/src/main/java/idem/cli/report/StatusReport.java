@@ -3,6 +3,7 @@ package idem.cli.report;
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.trace.RunTrace;
@@ -32,7 +33,17 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .toList();
         List<String> lines = new ArrayList<>();
         lines.add(status.live().size() + " of " + nodes.size() + " nodes are live"
-                + (status.settled() ? "" : "; the control group is short of a voter, or changing"));
+                + (status.seated() ? "" : "; the control group is short of a voter, or changing"));
+        CopyStatus copies = status.copies();
+        if (copies.underReplicated() > 0) {
+            lines.add("! " + copies.underReplicated() + " saved files are short of copies, and are being copied;"
+                    + " stop no more nodes until this line has gone");
+        }
+        runs.stream()
+                .filter(run -> copies.unreachable(run.id()) > 0)
+                .forEach(run -> lines.add("! " + copies.unreachable(run.id()) + " of the " + run.results()
+                        + " results of run " + run.id() + " are unreachable, since no live node has a copy;"
+                        + " start the nodes that are down, or run the program again"));
         long full = nodes.stream().filter(NodeReport::hasFullDisk).count();
         if (full > 0) {
             lines.add("! " + full + " of " + nodes.size()
@@ -65,11 +76,19 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         return new Json()
                 .put("leader", inspection.status().leader().address())
                 .put("settled", inspection.status().settled())
+                .put("under_replicated", inspection.status().copies().underReplicated())
                 .put("forgotten_runs", inspection.status().forgotten())
                 .put("partly_forgotten_runs", inspection.status().behind())
                 .put("shortage", inspection.shortage().orElse(""))
                 .put("nodes", nodes().map(NodeReport::json).toList())
-                .put("runs", runs.stream().map(this::jsonInDetail).toList());
+                .put(
+                        "runs",
+                        runs.stream()
+                                .map(run -> jsonInDetail(run)
+                                        .put(
+                                                "unreachable_results",
+                                                inspection.status().copies().unreachable(run.id())))
+                                .toList());
     }
 
     public static String line(RunStatus run) {

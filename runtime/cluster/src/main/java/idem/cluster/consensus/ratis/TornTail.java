@@ -16,8 +16,9 @@ import java.util.zip.CRC32C;
  * | header (8) | length (varint) | entry | CRC-32C of both (4) | length ... | zeros, written beforehand |
  * </pre>
  *
- * A disk writes whole sectors, so a torn entry turns to zeros at a sector's edge. Any other damage may have struck an entry
- * that was confirmed, and is left for Ratis to find.
+ * A disk writes whole sectors, in any order, so a torn entry has a sector that is still zeros. All that follows it was not
+ * synced either, and goes too. Should the zeros have replaced a confirmed entry, the seat is merely stale, and every seat that
+ * reopens is suspected of that. Any other damage is left for Ratis to find.
  */
 final class TornTail {
     private static final int HEADER_BYTES = 8;
@@ -49,9 +50,21 @@ final class TornTail {
         while (written > start && log[written - 1] == 0) {
             written--;
         }
-        return written > start
-                && Math.ceilDiv(written, SECTOR_BYTES) * SECTOR_BYTES < endOf(start)
+        boolean cutShort = Math.ceilDiv(written, SECTOR_BYTES) * SECTOR_BYTES < endOf(start)
                 && IntStream.range(start, written).noneMatch(this::isWhole);
+        return written > start && (cutShort || hasHole(start, Math.min(written, endOf(start)), written));
+    }
+
+    /** Says whether an entry has a sector in which nothing of it was written, though something after that sector was. */
+    private boolean hasHole(int start, int end, int written) {
+        for (int from = start; from < end; ) {
+            int edge = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
+            if (edge < written && IntStream.range(from, edge).allMatch(at -> log[at] == 0)) {
+                return true;
+            }
+            from = edge;
+        }
+        return false;
     }
 
     private boolean isWhole(int start) {

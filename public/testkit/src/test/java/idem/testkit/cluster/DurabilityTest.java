@@ -1,0 +1,149 @@
+package idem.testkit.cluster;
+
+import static idem.testkit.cluster.Scene.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.store.Sha256;
+import idem.cluster.store.Shelf;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import idem.testkit.simulation.Conditions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever the control group survives, saved results and an accepted run's program and input survive too. */
+class DurabilityTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aBareMajorityOfTheVotersHasAllThatWasSavedUpToTheMomentOfTheLoss(long seed) {
+        var scene = new Scene(Periods.on(2, 40), 12, seed);
+        scene.await("ten results", 60, () -> scene.simulation.client.results.size() >= 10);
+
+        List<Server> lost = new ArrayList<>(scene.spares());
+        fullestFirst(scene, scene.voters()).limit(2).forEach(lost::add);
+        lost.forEach(server -> destroy(scene.world, server));
+
+        assertThat(blobs(scene)).allMatch(blob -> scene.world.copiesOf(blob.sha256()) > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aClusterThatLosesItsFullestMachinesWheneverItHasSettledKeepsEveryResult(long seed) {
+        var scene = new Scene(Periods.on(2, 42), 12, seed);
+        scene.awaitEnd();
+
+        while (scene.world.servers.size() > 3) {
+            int most = scene.world.servers.size() >= 5 ? 2 : 1;
+            fullestFirst(scene, scene.world.servers)
+                    .limit(most)
+                    .toList()
+                    .forEach(server -> destroy(scene.world, server));
+            // The status is asked for all the time, so the next loss comes as early as it may.
+            for (ClusterStatus now = status(scene);
+                    !now.settled() && scene.world.servers.size() > 3
+                            || now.live().size() > scene.world.servers.size();
+                    now = status(scene)) {
+                assertThat(scene.world.timeline.nowNs()).isLessThan(seconds(600));
+            }
+        }
+
+        assertThat(scene.simulation.client.results)
+                .hasSize(42)
+                .allMatch(result -> scene.world.copiesOf(result.blob().sha256()) > 0);
+    }
+
+    @Test
+    void everyResultOutlivesAllTheVoters() {
+        var scene = new Scene(Periods.on(2, 20), 12, 1);
+        scene.finish();
+
+        scene.voters().forEach(server -> destroy(scene.world, server));
+
+        assertThat(blobs(scene)).allMatch(blob -> scene.world.copiesOf(blob.sha256()) > 0);
+    }
+
+    @Test
+    void aResultWithNoCopyLeftIsCounted() {
+        var scene = new Scene(Periods.on(2, 5), 5, 1);
+        scene.finish();
+        SavedResult result = scene.simulation.client.results.getFirst();
+        assertThat(status(scene).copies().unreachable(1)).isZero();
+
+        erase(scene.world.servers, result.blob().sha256());
+        scene.pass(10);
+
+        assertThat(status(scene).copies().unreachable(1)).isOne();
+    }
+
+    @Test
+    void aRunThatWaitsForItsInitialStateSaysSoAndFailsWhenThatIsGone() {
+        var simulation =
+                new ClusterSimulation(Periods.on(2, 20), Conditions.standard(6), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        String pack = Sha256.of(world.layout.submission().packsAndOriginals().getFirst());
+        List<Server> last = new ArrayList<>();
+        world.history.observe(entry -> {
+            if (entry.change instanceof Entry.Submit) {
+                erase(world.servers, pack);
+                last.addAll(world.others(world.history.seats().stream()
+                        .map(seat -> world.serverAt(seat.address()))
+                        .toList()));
+                world.kill(last.getFirst(), false);
+            }
+        });
+        simulation.start();
+
+        simulation.holdsWithin(seconds(45), () -> false);
+        assertThat(run(simulation).holdup())
+                .contains(
+                        "waits for its program or initial state",
+                        last.getFirst().address.toString());
+
+        var _ = simulation.client.ask(new Request.Remove(last.getFirst().address), Reply.Done.class);
+        simulation.holdsWithin(seconds(30), () -> run(simulation).phase() != Phase.RUNNING);
+        assertThat(run(simulation).error()).contains("every copy of the state that the wiring made", "is lost");
+    }
+
+    private static RunStatus run(ClusterSimulation simulation) {
+        return simulation.client.cluster().orElseThrow().runs().getFirst();
+    }
+
+    private static ClusterStatus status(Scene scene) {
+        var status = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
+        scene.await("the status", 60, status::isDone);
+        return status.join().status();
+    }
+
+    private static List<BlobRef> blobs(Scene scene) {
+        return scene.world.history.ledger().lastingBlobs();
+    }
+
+    private static Stream<Server> fullestFirst(Scene scene, List<Server> servers) {
+        List<BlobRef> blobs = blobs(scene);
+        return servers.stream()
+                .sorted(Comparator.comparingLong(server -> -blobs.stream()
+                        .filter(blob -> server.disk.hasLasting(blob.sha256()))
+                        .count()));
+    }
+
+    private static void erase(List<Server> servers, String sha256) {
+        servers.forEach(server -> server.disk.blobs.remove(new ModelDisk.Copy(sha256, new Shelf.Lasting())));
+    }
+
+    private static void destroy(World world, Server server) {
+        world.kill(server, false);
+        world.servers.remove(server);
+    }
+}

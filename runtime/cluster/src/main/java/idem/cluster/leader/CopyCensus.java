@@ -1,0 +1,88 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.CopyStatus;
+import idem.cluster.store.ReplicationPolicy;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the blobs that are short of copies or out of reach, by the ledger and by what repair has found on the disks. That
+ * takes a pass over all results, so it is done off the control thread, and only when something has changed.
+ */
+final class CopyCensus {
+    /** @param unreachable the hashes of the blobs that have no sound copy on a live node */
+    record Count(CopyStatus status, Set<String> unreachable) {
+        List<String> unreachableResults(RunRecord run) {
+            return namesAmong(unreachable, run);
+        }
+    }
+
+    private record Basis(long version, ReplicationPolicy policy, Map<String, Set<Integer>> lacking) {}
+
+    private final Term term;
+    private final CurrentPolicy policy;
+    private volatile Map<String, Set<Integer>> lacking = Map.of();
+    private @Nullable Basis basis;
+    private CompletableFuture<Count> latest = new CompletableFuture<>();
+
+    CopyCensus(Term term, CurrentPolicy policy) {
+        this.term = term;
+        this.policy = policy;
+    }
+
+    /** See {@link idem.cluster.store.Catalogue#lacking}. May be called from any thread. */
+    void lacking(Map<String, Set<Integer>> holdersByHash) {
+        lacking = holdersByHash;
+    }
+
+    /** Must be called on the control thread, and completes there. */
+    CompletableFuture<Count> count(Ledger ledger) {
+        Basis now = new Basis(ledger.version(), policy.of(ledger.roster()), lacking);
+        if (!now.equals(basis) || latest.isCompletedExceptionally()) {
+            basis = now;
+            latest = term.loop().offload(() -> count(ledger, now));
+        }
+        return latest.thenApplyAsync(count -> count, term.loop());
+    }
+
+    private static Count count(Ledger ledger, Basis basis) {
+        Set<String> unreachable = new HashSet<>();
+        Map<List<Integer>, Boolean> isQuorum = new HashMap<>();
+        int underReplicated = 0;
+        for (BlobRef blob : ledger.lastingBlobs()) {
+            Set<Integer> without = basis.lacking.getOrDefault(blob.sha256(), Set.of());
+            List<Integer> sound = blob.holders().stream()
+                    .filter(disk -> basis.policy.isLive(disk) && !without.contains(disk))
+                    .toList();
+            if (sound.isEmpty()) {
+                unreachable.add(blob.sha256());
+            } else if (!isQuorum.computeIfAbsent(sound, basis.policy.quorum()::isMetBy)) {
+                underReplicated++;
+            }
+        }
+        Map<Long, Integer> byRun = new TreeMap<>();
+        ledger.runs()
+                .forEach(run -> byRun.put(run.id(), namesAmong(unreachable, run).size()));
+        byRun.values().removeIf(results -> results == 0);
+        return new Count(new CopyStatus(underReplicated, byRun), unreachable);
+    }
+
+    private static List<String> namesAmong(Set<String> hashes, RunRecord run) {
+        return hashes.isEmpty()
+                ? List.of()
+                : run.state().results().stream()
+                        .filter(result -> hashes.contains(result.blob().sha256()))
+                        .map(SavedResult::name)
+                        .toList();
+    }
+}

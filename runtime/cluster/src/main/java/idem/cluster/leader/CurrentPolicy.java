@@ -1,0 +1,43 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Roster;
+import idem.cluster.protocol.Seat;
+import idem.cluster.store.ReplicationPolicy;
+import idem.cluster.transport.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's {@link ReplicationPolicy}, which is made anew when the nodes or the voters change. Only the control thread may call it. */
+final class CurrentPolicy {
+    private final Term term;
+    private final int firstVoters;
+    private @Nullable Roster roster;
+    private List<Address> voters = List.of();
+    private ReplicationPolicy policy = ReplicationPolicy.EMPTY;
+
+    /** Is told how many voters the cluster began with, or 0 after a recovery, which ends only when its nodes have joined. */
+    CurrentPolicy(Term term, int firstVoters) {
+        this.term = term;
+        this.firstVoters = firstVoters;
+    }
+
+    ReplicationPolicy get() {
+        return of(term.ledger().roster());
+    }
+
+    /** While the seats change, both lists vote. A majority of them all is one of each list. */
+    ReplicationPolicy of(Roster nextRoster) {
+        List<Address> nextVoters = term.voter().seating().all().stream()
+                .map(Seat::address)
+                .distinct()
+                .toList();
+        if (!nextRoster.equals(roster) || !nextVoters.equals(voters)) {
+            roster = nextRoster;
+            voters = nextVoters;
+            // The voters elect a leader before they join.
+            int awaited = Math.max(0, firstVoters - nextRoster.disks().size());
+            policy = Roster.policyOf(nextRoster.disks(), nextVoters, awaited);
+        }
+        return policy;
+    }
+}
