@@ -1,4 +1,4 @@
-# A result of the last second was dropped if its restored run was cancelled or failed (open in part)
+# A result of the last second was dropped if its restored run was cancelled or failed 
 
 **Found by** a tester of the store, by reading.
 
@@ -33,3 +33,6 @@ Three more cases of `StrandedResultsTest` fail without the second fix, and one s
 **Cost.** An index may have a new kind of record, in the old shape: a build without this fix reads it as unconfirmed results. Inventories and indexes' requests are longer.
 After a restore, a result that was stored but never saved may be saved by the recovery, with as many copies as were found until repair has made more.
 The second fix makes data folders format 3. Each node syncs one small record for each leader, and one that lists its runs for each history that it leaves. One that left with unconfirmed results asks each voter once after it starts.
+
+**The last fix** replaced both of those. "No fix is possible" held only for that protocol: [holders now sync that a result is saved](../confirming-to-the-holders.md) before a client is told, so the two pasts leave different bytes.
+`StrandedResultsTest` stands for a saved result by that confirmation, where it used to plant only the label, and none of its cases is expected to fail. `DurabilityTest.noClientHearsOfAResultBeforeItsHoldersHaveSyncedThatItIsSaved` shows that real saves leave it.

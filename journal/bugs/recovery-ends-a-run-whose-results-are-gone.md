@@ -1,6 +1,4 @@
-# A recovery ends a run that would have computed its lost results again
-
-This bug is open.
+# A recovery ended a run that would have computed its lost results again
 
 **Found by** a tester of the operator's tools.
 
@@ -8,6 +6,9 @@ This bug is open.
 
 **Cause.** Every index names all results, but a disk has copies of only some. A recovery gives the ledger all that is confirmed, and the end, whether or not it found the bytes.
 
-**Why it is not fixed.** The recovery could hold back those results and the end, and let the run go on. But the disk then stays ahead of the ledger, so the run's results are refused and no node can be drained, with advice to recover that changes nothing, for as long as the run takes. A run that was cancelled would go on too. That needs a state of its own, and was not tried. The report names each missing result, and running the program again gives the same bytes.
+**Fix.** If the run had finished, and some of its results or its outcome have no copy, the ledger takes the names and hashes but not the end. The run goes on, and a result that it publishes again is compared with its hash and takes the new holders.
+`RunRecord.recomputing` notes that the end is known, so the disk that knows it is not ahead, and neither reads nor drains are refused meanwhile. A run that was cancelled or had failed still stops, since nobody wants it to go on.
 
-**Test.** `TrueRecoveryTest.aRunIsLeftToComputeTheResultsOfWhichNoCopyIsLeft`, which is expected to fail.
+**What is left.** A result that the run had published before its restored checkpoint is not computed again.
+
+**Test.** `TrueRecoveryTest.aRunIsLeftToComputeTheResultsOfWhichNoCopyIsLeft`, and `DurabilityTest.aRestoredRunComputesAgainTheResultsOfWhichOnlyTheHashesAreLeft`, which follows such a run to its end.

@@ -122,11 +122,7 @@ final class ResultsCommand extends Subcommand {
         if (!run.isGiven() && runs.size() > 1) {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));
         }
-        RunListing sure = found.listing();
-        RunListing listing = sure.withResults(
-                sure.confirmed(),
-                Stream.concat(sure.unconfirmed().stream(), found.strandedBeyond(sure).stream())
-                        .toList());
+        RunListing listing = found.listing();
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));

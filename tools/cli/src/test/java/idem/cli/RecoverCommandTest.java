@@ -191,7 +191,7 @@ class RecoverCommandTest {
     void aStoppedDiskThatIsAheadIsWarnedOfUnderEveryLeader() throws Exception {
         succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
         Address ahead = FreePorts.onLoopback(1).getFirst();
-        var index = new IndexSummary(Map.of("forgotten", new Extent(1, 1, true, Set.of(), Set.of())), true);
+        var index = new IndexSummary(Map.of("forgotten", new Extent(1, 1, Set.of(), true, Set.of(), Set.of())), true);
         var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, Set.of(), index);
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
         try (Transport transport = Transport.client(config);

@@ -4,6 +4,8 @@ import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -14,6 +16,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
 import idem.testkit.simulation.Conditions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,6 +117,62 @@ class DurabilityTest {
         var _ = simulation.client.ask(new Request.Remove(last.getFirst().address), Reply.Done.class);
         simulation.holdsWithin(seconds(30), () -> run(simulation).phase() != Phase.RUNNING);
         assertThat(run(simulation).error()).contains("every copy of the state that the wiring made", "is lost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void noClientHearsOfAResultBeforeItsHoldersHaveSyncedThatItIsSaved(long seed) {
+        var simulation = new ClusterSimulation(
+                Periods.on(2, 20), Conditions.standard(7), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        simulation.start();
+
+        for (int checked = 0; checked < 20; simulation.world.timeline.step()) {
+            assertThat(simulation.world.timeline.nowNs()).isLessThan(seconds(600));
+            int counted = simulation.client.cluster().stream()
+                    .flatMap(status -> status.runs().stream())
+                    .mapToInt(RunStatus::results)
+                    .sum();
+            for (; checked < Math.max(counted, simulation.client.results.size()); checked++) {
+                SavedResult result =
+                        simulation.world.history.run().orElseThrow().results().get(checked);
+                assertThat(simulation.world.servers)
+                        .filteredOn(
+                                server -> server.disk.hasLasting(result.blob().sha256()))
+                        .hasSize(5)
+                        .allMatch(server -> isConfirmedOn(server.disk, result));
+            }
+        }
+    }
+
+    @Test
+    void aRestoredRunComputesAgainTheResultsOfWhichOnlyTheHashesAreLeft() {
+        var earlier = new Scene(Periods.on(2, 20), 3, 1);
+        earlier.finish();
+        RunListing found = earlier.world
+                .history
+                .ledger()
+                .runs()
+                .getFirst()
+                .listing()
+                .withBlobs(blob -> new BlobRef(blob.sha256(), blob.size(), List.of()));
+        var scene = new Scene(Periods.on(2, 20), 3, 1);
+
+        var restored = scene.simulation.client.ask(new Request.Restore(found), Reply.Done.class);
+        scene.await("the recovery", 10, restored::isDone);
+        assertThat(status(scene).copies().unreachable(1)).isGreaterThan(10);
+        scene.finish();
+
+        assertThat(status(scene).copies().unreachable(1)).isZero();
+        assertThat(scene.world.history.run().orElseThrow().results())
+                .hasSize(20)
+                .noneMatch(result -> result.blob().holders().isEmpty());
+    }
+
+    private static boolean isConfirmedOn(ModelDisk disk, SavedResult result) {
+        return disk.readAll().records().stream()
+                .map(RecordCodec.of(IndexUpdate.class)::decode)
+                .flatMap(update -> update.listing().confirmed().stream())
+                .anyMatch(confirmed -> confirmed.name().equals(result.name()));
     }
 
     private static RunStatus run(ClusterSimulation simulation) {

@@ -70,7 +70,7 @@ public final class OldBugs {
     }
 
     public static Optional<String> drainWithASlowLog() {
-        return play(new Scene(Periods.on(4, 600), 4, 1), scene -> {
+        return play(new Scene(Periods.on(4, 600), 5, 1), scene -> {
             scene.finish();
             Server fullest =
                     Collections.max(scene.world.servers, Comparator.comparing(server -> server.disk.blobs.size()));
@@ -81,7 +81,7 @@ public final class OldBugs {
                     10,
                     () -> scene.simulation.client.results.stream()
                             .map(result -> result.blob().sha256())
-                            .allMatch(blob -> !fullest.disk.hasLasting(blob) || scene.world.copiesOf(blob) == 4));
+                            .allMatch(blob -> !fullest.disk.hasLasting(blob) || scene.world.copiesOf(blob) == 5));
         });
     }
 

@@ -30,9 +30,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The index of one disk. A result that is sent to the disk is listed at once, as unconfirmed, and an {@link
- * IndexFollower} adds what the control group has recorded of every run. Nothing is ever taken out. It is thread-safe,
- * and blocks on the disk.
+ * The index of one disk. A result that is sent to the disk is listed at once, as unconfirmed, and the leader confirms it before
+ * any client hears of it. An {@link IndexFollower} adds what the control group has recorded of every run. Nothing is ever taken
+ * out. It is thread-safe, and blocks on the disk.
  */
 public final class ResultIndex implements ResultNames {
     private static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
@@ -60,21 +60,30 @@ public final class ResultIndex implements ResultNames {
     private static final class Knowledge {
         private final Set<String> results = new HashSet<>();
         private final Map<String, String> unconfirmedHashes = new HashMap<>();
-        private final Map<String, String> strandedHashes = new HashMap<>();
+        private final Map<String, String> disputedHashes = new HashMap<>();
+
+        /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
+        private final Set<String> outOfTurn = new HashSet<>();
+
         private long number;
         private int resultsAtStop = Integer.MAX_VALUE;
 
-        synchronized void add(RunListing listing, boolean stranded) {
+        synchronized void add(RunListing listing, boolean inTurn) {
             number = Math.max(number, listing.number());
             for (SavedResult result : listing.confirmed()) {
-                results.add(result.name());
+                if (results.add(result.name()) && !inTurn) {
+                    outOfTurn.add(result.name());
+                } else if (inTurn) {
+                    outOfTurn.remove(result.name());
+                }
                 unconfirmedHashes.remove(result.name());
-                strandedHashes.remove(result.name());
+                disputedHashes.remove(result.name());
             }
-            Map<String, String> doubtful = stranded ? strandedHashes : unconfirmedHashes;
+
             listing.unconfirmed().stream()
                     .filter(result -> !results.contains(result.name()))
-                    .forEach(result -> doubtful.put(result.name(), result.blob().sha256()));
+                    .forEach(result ->
+                            unconfirmedHashes.put(result.name(), result.blob().sha256()));
             RunListing.Stop stop = listing.stop();
             if (stop != null && stop.isConfirmed()) {
                 resultsAtStop =
@@ -86,15 +95,16 @@ public final class ResultIndex implements ResultNames {
         synchronized void dispute(List<SavedResult> disputed, Predicate<String> hasCopy) {
             for (SavedResult result : disputed) {
                 results.remove(result.name());
-                strandedHashes.merge(
+                outOfTurn.remove(result.name());
+                disputedHashes.merge(
                         result.name(), result.blob().sha256(), (one, other) -> hasCopy.test(one) ? one : other);
             }
         }
 
-        synchronized boolean accountsFor(List<SavedResult> doubtful) {
-            return doubtful.stream()
-                    .allMatch(result -> results.contains(result.name())
-                            || result.blob().sha256().equals(strandedHashes.get(result.name())));
+        synchronized List<SavedResult> notYetConfirmed(List<SavedResult> saved) {
+            return saved.stream()
+                    .filter(result -> !results.contains(result.name()))
+                    .toList();
         }
 
         synchronized Extent extent(Predicate<String> hasCopy) {
@@ -102,9 +112,10 @@ public final class ResultIndex implements ResultNames {
             return new Extent(
                     number,
                     results.size(),
+                    Set.copyOf(outOfTurn),
                     stopped,
                     stopped ? Set.of() : namesWithCopies(unconfirmedHashes, hasCopy),
-                    namesWithCopies(strandedHashes, hasCopy));
+                    namesWithCopies(disputedHashes, hasCopy));
         }
 
         private static Set<String> namesWithCopies(Map<String, String> hashes, Predicate<String> hasCopy) {
@@ -150,19 +161,15 @@ public final class ResultIndex implements ResultNames {
 
     /** Reads an index without changing it, even one that a node has open. A run may be listed in many parts. */
     public static Stream<RunListing> read(Path path) {
-        return read(path, _ -> {}, _ -> {});
+        return read(path, _ -> {});
     }
 
-    /** Does the same, says so if some of it is damaged or gave an error, and hands over the parts that are stranded. */
-    public static Stream<RunListing> read(Path path, Consumer<String> onLoss, Consumer<RunListing> onStranded) {
+    /** Does the same, and says so if some of it is damaged or gave an error. */
+    public static Stream<RunListing> read(Path path, Consumer<String> onLoss) {
         Reading reading = Reading.of(new RecordFile(path));
         if (!reading.isWhole()) {
             onLoss.accept(path.toString());
         }
-        reading.updates().stream()
-                .filter(ResultIndex::isStranded)
-                .map(IndexUpdate::listing)
-                .forEach(onStranded);
         return reading.runs();
     }
 
@@ -178,6 +185,17 @@ public final class ResultIndex implements ResultNames {
     }
 
     @Override
+    public void confirm(long run, String runIdentity, List<SavedResult> results) throws IOException {
+        List<SavedResult> news =
+                knowledge.getOrDefault(runIdentity, new Knowledge()).notYetConfirmed(results);
+        if (!news.isEmpty()) {
+            append(aside(new RunListing(run, runIdentity, null, null, news, List.of())));
+        }
+        // Another thread may have written the rest, and not yet synced it.
+        file.sync();
+    }
+
+    @Override
     public boolean names(String sha256) {
         return hashes.contains(sha256);
     }
@@ -185,26 +203,6 @@ public final class ResultIndex implements ResultNames {
     /** Keeps, durably, what something other than the leader says of some runs. */
     public void keep(List<RunListing> runs) throws IOException {
         add(runs.stream().map(ResultIndex::aside).toList());
-    }
-
-    /** Lists the results that the index can neither confirm nor rule out. */
-    public List<RunListing> unconfirmed() {
-        return RunListing.byRun(Reading.of(file).runs()).stream()
-                .filter(run -> !run.unconfirmed().isEmpty())
-                .map(run -> run.only(List.of(), run.unconfirmed()))
-                .toList();
-    }
-
-    /**
-     * Notes durably that some results were unconfirmed when the disk left one of two histories. They may have been saved in
-     * that one, so no end that their run has in the other shows that they were not.
-     */
-    public void strand(List<RunListing> runs) throws IOException {
-        add(runs.stream()
-                .filter(run ->
-                        !knowledge.getOrDefault(run.identity(), new Knowledge()).accountsFor(run.unconfirmed()))
-                .map(run -> IndexUpdate.doubting(run, IndexUpdate.Doubt.STRANDED))
-                .toList());
     }
 
     /**
@@ -297,7 +295,7 @@ public final class ResultIndex implements ResultNames {
             if (update.doubt() == IndexUpdate.Doubt.DISPUTED) {
                 run.dispute(listing.unconfirmed(), hasCopy);
             } else {
-                run.add(listing, isStranded(update));
+                run.add(listing, !update.to().equals(IndexUpdate.Position.START));
             }
         }
     }
@@ -318,10 +316,6 @@ public final class ResultIndex implements ResultNames {
 
     private static IndexUpdate aside(RunListing listing) {
         return new IndexUpdate(listing, IndexUpdate.Position.START, IndexUpdate.Position.START);
-    }
-
-    private static boolean isStranded(IndexUpdate update) {
-        return update.doubt() == IndexUpdate.Doubt.STRANDED;
     }
 
     /** All that can be had from a file. A record that can't be decoded costs only itself, as a damaged one does. */

@@ -43,6 +43,7 @@ public final class Leadership implements Catalogue {
     private final Registrar registrar;
     private final Custody custody;
     private final CopyCensus census;
+    private final Confirmations confirmations;
     private final Coordinators coordinators;
     private final RunDesk runs;
     private final DrainAudit audit;
@@ -74,6 +75,7 @@ public final class Leadership implements Catalogue {
         this.clock = new AwakeClock(loop.nanoTime());
         var policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy);
+        this.confirmations = new Confirmations(term, holders, policy);
         this.seats = new SeatKeeper(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
 
@@ -81,7 +83,7 @@ public final class Leadership implements Catalogue {
         this.custody = new Custody(term, holders, policy);
         this.coordinators = new Coordinators(term, custody, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, coordinators, custody, ports);
+        this.runs = new RunDesk(term, clock, coordinators, custody, confirmations, ports);
         this.recovery = new RecoveryDesk(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, custody, recovery);
@@ -105,6 +107,7 @@ public final class Leadership implements Catalogue {
         seats.tick(ledger.roster());
         registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
+        confirmations.tick(ledger);
         runs.tick(ledger);
         latecomers.tick(ledger.roster(), clock.millis());
     }
@@ -238,7 +241,10 @@ public final class Leadership implements Catalogue {
     private CompletableFuture<Reply> status(Ledger ledger) {
         List<Address> voters = seats.addresses();
         boolean seated = seats.isSettled(ledger.roster());
-        return census.count(ledger).thenApply(count -> status(ledger, voters, seated, count.status()));
+        return census.count(ledger)
+                .thenCombine(
+                        confirmations.ofNewResults(ledger),
+                        (count, _) -> status(ledger, voters, seated, count.status()));
     }
 
     private Reply status(Ledger ledger, List<Address> voters, boolean seated, CopyStatus copies) {

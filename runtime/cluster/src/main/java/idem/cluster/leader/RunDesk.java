@@ -34,13 +34,21 @@ final class RunDesk {
     private final AwakeClock clock;
     private final Coordinators coordinators;
     private final Custody custody;
+    private final Confirmations confirmations;
     private final Vetting vetting;
     private final List<Watcher> watchers = new ArrayList<>();
 
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
     private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
 
-    RunDesk(Term term, AwakeClock clock, Coordinators coordinators, Custody custody, RunPorts ports) {
+    RunDesk(
+            Term term,
+            AwakeClock clock,
+            Coordinators coordinators,
+            Custody custody,
+            Confirmations confirmations,
+            RunPorts ports) {
+        this.confirmations = confirmations;
         this.vetting = new Vetting(term, custody, ports);
         this.custody = custody;
         this.term = term;
@@ -163,7 +171,8 @@ final class RunDesk {
                         .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
                         .toList();
-        watcher.reply().complete(new Reply.Watched(status(run, ledger), news));
+        var reply = new Reply.Watched(status(run, ledger), news);
+        var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
         return true;
     }
 

@@ -33,9 +33,7 @@ public record IndexUpdate(
     }
 
     public enum Doubt {
-        /** The disk held them when it left a history that had parted from another. */
-        @Tag(1)
-        STRANDED,
+
         /** A recovery has left them out. */
         @Tag(2)
         DISPUTED

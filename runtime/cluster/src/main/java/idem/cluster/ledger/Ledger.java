@@ -154,7 +154,8 @@ public record Ledger(
     private Ledger submit(Entry.Submit submit) {
         return runWithIdentity(submit.identity()).isPresent()
                 ? with(roster)
-                : with(new RunRecord(lastRun + 1, submit.identity(), submit.origin(), submit.state(), false, Set.of()));
+                : with(new RunRecord(
+                        lastRun + 1, submit.identity(), submit.origin(), submit.state(), false, Set.of(), false));
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */

@@ -1,17 +1,17 @@
 package idem.cluster.ledger;
 
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.stored.Tag;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run.
@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  *     makes one run
  * @param cutShort whether a recovery found the run, but not its end
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
+ * @param recomputing whether a recovery found that it had finished, and left it running since some of its bytes were gone
  */
 public record RunRecord(
         @Tag(1) long id,
@@ -28,7 +29,8 @@ public record RunRecord(
         @Tag(3) Origin origin,
         @Tag(4) RunState state,
         @Tag(5) boolean cutShort,
-        @Tag(6) Set<String> unconfirmed) {
+        @Tag(6) Set<String> unconfirmed,
+        @Tag(12) boolean recomputing) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
@@ -43,7 +45,8 @@ public record RunRecord(
                 Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
                 RunState.stopped(stop.phase(), List.copyOf(byName.values()), stop.outcome(), stop.why()),
                 listing.wholeStop().isEmpty(),
-                listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()));
+                listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()),
+                false);
     }
 
     public boolean isRunning() {
@@ -65,27 +68,36 @@ public record RunRecord(
     }
 
     RunRecord with(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed);
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing);
     }
 
     /**
      * Adds what a recovery found. A confirmed result never changes. A run that is running is left to run, unless it is
-     * known to have stopped: it is then from a backup, since a sound ledger is never behind what is confirmed.
+     * known to have stopped: it is then from a backup, since a sound ledger is never behind what is confirmed. One that had
+     * finished goes on too if it can make good a loss, and what it publishes is compared with the hashes that were found.
      */
     RunRecord completedBy(RunListing found) {
         if (isRunning()) {
-            Set<String> names =
-                    state.results().stream().map(SavedResult::name).collect(Collectors.toCollection(HashSet::new));
-            List<SavedResult> later = found.confirmed().stream()
-                    .filter(result -> names.add(result.name()))
-                    .toList();
+            RunState completed = state.adding(found.confirmed());
+            boolean gains = completed.results().size() > state.results().size();
             RunListing.Stop stop = found.stop();
-            if (stop == null || (!stop.isConfirmed() && later.isEmpty())) {
-                return with(state.withResults(
-                        Stream.concat(state.results().stream(), later.stream()).toList()));
+            if (stop == null || (!stop.isConfirmed() && !gains)) {
+                return with(completed);
+            }
+            if (stop.phase() == Phase.FINISHED && (isGone(stop.outcome()) || lacksBytes(completed))) {
+                return new RunRecord(id, identity, origin, completed, cutShort, unconfirmed, true);
             }
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
         return merged.with(state.stoppedAs(merged.state));
+    }
+
+    private static boolean lacksBytes(RunState state) {
+        return state.results().stream().map(SavedResult::blob).anyMatch(RunRecord::isGone);
+    }
+
+    /** A recovery gives no holder to a blob that it did not find. */
+    private static boolean isGone(@Nullable BlobRef blob) {
+        return blob != null && blob.holders().isEmpty();
     }
 }

@@ -4,12 +4,7 @@ import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.consensus.ratis.SeatFolders;
-import idem.cluster.index.HistoryFile;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.RunListing;
-import idem.cluster.protocol.Departure;
-import idem.cluster.protocol.DiskHistory;
-import idem.cluster.protocol.Mark;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.LastingFiles;
 import idem.cluster.transport.BadSetupException;
@@ -25,9 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +39,6 @@ import org.slf4j.LoggerFactory;
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
- * histories  see {@link HistoryFile}
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
@@ -107,20 +99,12 @@ final class DataFolder implements AutoCloseable {
         return root.resolve("index");
     }
 
-    static HistoryFile historiesIn(Path root) {
-        return new HistoryFile(root.resolve("histories"));
-    }
-
-    static Path markIn(Path root) {
-        return root.resolve("mark");
-    }
-
     Path control() {
         return controlIn(root);
     }
 
     Path mark() {
-        return markIn(root);
+        return root.resolve("mark");
     }
 
     Path probe() {
@@ -161,21 +145,10 @@ final class DataFolder implements AutoCloseable {
      * short of that has only lost its seats, and goes through this again.
      */
     void enter(Era later) throws IOException {
-        enter(later, openIndex().unconfirmed());
-    }
-
-    /**
-     * Does the same, if the history that is left is known to be one of two. See {@link ResultIndex#strand}.
-     *
-     * @param endedInBoth the identities of the runs in which neither history can have saved more
-     */
-    void enterFromTwoHistories(Era later, Set<String> endedInBoth) throws IOException {
-        SeatFolders.giveUpReserve(control());
-        ResultIndex index = openIndex();
-        index.strand(index.unconfirmed().stream()
-                .filter(run -> !endedInBoth.contains(run.identity()))
-                .toList());
-        enter(later, List.of());
+        setSeatsAside();
+        SeatFolders.clearMark(mark());
+        joined(0);
+        MirroredFile.write(root.resolve("era"), ERAS.encode(later));
     }
 
     /** Parts from a copy of this folder. The seats go first, since the copy has seats of the same names. */
@@ -195,26 +168,10 @@ final class DataFolder implements AutoCloseable {
         lock.close();
     }
 
-    private void enter(Era later, List<RunListing> inDoubt) throws IOException {
-        Mark mark = SeatFolders.markIn(mark());
-        DiskHistory left = new DiskReader(root)
-                .history(
-                        mark,
-                        SeatArchive.readAll(control(), mark),
-                        ResultIndex.read(indexIn(root)).toList());
-        setSeatsAside();
-        if (!mark.equals(Mark.NONE)) {
-            historiesIn(root).keep(new Departure(left, inDoubt));
-        }
-        SeatFolders.clearMark(mark());
-        joined(0);
-        MirroredFile.write(root.resolve("era"), ERAS.encode(later));
-    }
-
     private void setSeatsAside() throws IOException {
         SeatFolders.giveUpReserve(control());
         ResultIndex index = openIndex();
-        for (SeatArchive seat : SeatArchive.readAll(control(), Mark.NONE)) {
+        for (SeatArchive seat : SeatArchive.readAll(control())) {
             index.keep(seat.runs());
             index.keepLastRun(seat.lastRun());
         }

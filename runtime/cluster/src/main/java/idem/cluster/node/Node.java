@@ -40,7 +40,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -57,12 +56,10 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
-    private final HistoryKeeper histories;
+
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String disabledClass;
-    private volatile boolean ofTwoHistories;
-    private volatile Set<String> endedInBoth = Set.of();
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -127,8 +124,6 @@ public final class Node implements AutoCloseable {
         var memo = new MemoFile(settings.memory(), settings.config(), settings.address(), transport.era());
         var machine = new RealMachine(new SeatFolders(
                 data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
-        histories = new HistoryKeeper(
-                DataFolder.historiesIn(settings.data()), machine.index(), new Calls(transport), transport.loop());
         member = new ClusterMember(settings.config(), who, transport, machine);
         watchdog = new Watchdog(
                 settings,
@@ -166,16 +161,6 @@ public final class Node implements AutoCloseable {
         return laterEra;
     }
 
-    /** Says whether the history that the node is to leave has parted from another. */
-    boolean isOfTwoHistories() {
-        return ofTwoHistories;
-    }
-
-    /** See {@link Request.EnterEra#endedInBoth}. */
-    Set<String> endedInBoth() {
-        return endedInBoth;
-    }
-
     /** Completes when the node is to join as a new disk, beside a copy of its folder. It should then be closed. */
     CompletableFuture<Void> copied() {
         return copied;
@@ -187,7 +172,7 @@ public final class Node implements AutoCloseable {
         watchdog.close();
         transport.close();
         member.close();
-        histories.close();
+
         workers.close();
         data.close();
     }
@@ -229,10 +214,7 @@ public final class Node implements AutoCloseable {
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),
-                            onDisk.unreadable(),
-                            onDisk.stranded(),
-                            onDisk.history(),
-                            onDisk.departures()));
+                            onDisk.unreadable()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -298,12 +280,11 @@ public final class Node implements AutoCloseable {
         @Override
         public void viewed(View view) {
             notes.votersAre(view.voters());
-            histories.viewed(view);
         }
 
         @Override
         public void leaveHistory() {
-            ofTwoHistories = true;
+
             var _ = transport.loop().offload(() -> laterEra.complete(transport.era()));
         }
 
@@ -355,13 +336,7 @@ public final class Node implements AutoCloseable {
                         index.dispute(dispute.runs());
                         return new Reply.Done();
                     });
-                case Request.PastHistories _ ->
-                    CompletableFuture.completedFuture(new Reply.PastHistories(histories.pastHistories()));
                 case Request.EnterEra enter -> {
-                    if (enter.fromTwoHistories() && enter.era().isAfter(transport.era())) {
-                        endedInBoth = enter.endedInBoth();
-                        ofTwoHistories = true;
-                    }
                     met(enter.era());
                     yield CompletableFuture.completedFuture(new Reply.Whereabouts(transport.era(), member.disk()));
                 }

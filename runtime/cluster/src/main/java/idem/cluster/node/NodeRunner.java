@@ -84,7 +84,7 @@ public final class NodeRunner implements AutoCloseable {
                 .thenAccept(era -> restart(
                         started,
                         "the cluster has been recovered, so this node joins its era " + era,
-                        data -> enter(era, started, data)));
+                        data -> enter(era, data)));
         var _ = started.copied()
                 .thenRun(() -> restart(
                         started,
@@ -109,16 +109,12 @@ public final class NodeRunner implements AutoCloseable {
         }
     }
 
-    private void enter(Era era, Node stopped, DataFolder data) throws IOException {
+    private void enter(Era era, DataFolder data) throws IOException {
         // The era may be the one that it was in, if the recovery kept a group that had been restored.
         new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
                 .delete();
         new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
         new MemoFile(settings.memory(), settings.config(), settings.address(), era).delete();
-        if (stopped.isOfTwoHistories()) {
-            data.enterFromTwoHistories(era, stopped.endedInBoth());
-        } else {
-            data.enter(era);
-        }
+        data.enter(era);
     }
 }

@@ -5,7 +5,6 @@ import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * What a data folder says of itself.
@@ -14,26 +13,17 @@ import java.util.stream.Stream;
  * @param nodes the addresses of the members that it knows of
  * @param lastRun the highest number that it knows to have been given out or skipped
  * @param unreadable the files and folders that could not be read whole
- * @param stranded see {@link idem.cluster.index.ResultIndex#strand}
- * @param departures from the histories that it was of before
  */
 public record DiskContents(
-        List<RunListing> runs,
-        Set<String> copies,
-        List<Address> nodes,
-        long lastRun,
-        List<String> unreadable,
-        List<RunListing> stranded,
-        DiskHistory history,
-        List<Departure> departures) {
+        List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, copies, nodes, 0, List.of(), List.of(), DiskHistory.UNKNOWN, List.of());
+        this(runs, copies, nodes, 0, List.of());
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */
     public boolean mayHoldMoreThan(DiskContents other) {
         return !unreadable.isEmpty()
-                || Stream.concat(runs.stream(), stranded.stream())
+                || runs.stream()
                         .flatMap(RunListing::blobs)
                         .map(BlobRef::sha256)
                         .anyMatch(sha256 -> copies.contains(sha256) && !other.copies.contains(sha256));

@@ -94,8 +94,6 @@ public sealed interface Reply {
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(Era era, int disk) implements Reply {}
 
-    record PastHistories(List<DiskHistory> histories) implements Reply {}
-
     record Intact(List<String> hashes) implements Reply {}
 
     record Inventory(Whereabouts node, DiskContents contents) implements Reply {}

@@ -103,19 +103,8 @@ public sealed interface Request {
     /** Tells a node of results that a recovery has left out, since the disks give their names more than one hash. */
     record Dispute(List<RunListing> runs) implements ForMachine {}
 
-    /** Asks a node what it noted of the histories that its disk has left. */
-    record PastHistories() implements ForMachine {}
-
-    /**
-     * Has a node leave its era for this one, if this is later. It answers with where it is so far.
-     *
-     * @param endedInBoth the identities of runs that stopped alike in the two histories
-     */
-    record EnterEra(Era era, boolean fromTwoHistories, Set<String> endedInBoth) implements ForMachine {
-        public EnterEra(Era era) {
-            this(era, false, Set.of());
-        }
-    }
+    /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
+    record EnterEra(Era era) implements ForMachine {}
 
     /** Has a node of a new era begin its control group. */
     record FoundGroup(Era era) implements Request {}

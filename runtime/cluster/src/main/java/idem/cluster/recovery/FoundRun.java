@@ -2,7 +2,6 @@ package idem.cluster.recovery;
 
 import idem.cluster.ledger.RunListing;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.List;
@@ -15,19 +14,8 @@ import java.util.stream.Collectors;
  *
  * @param listing has each name once. Its blobs' holders are the disks on which they were found, if any.
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
- * @param stranded the unconfirmed results that may have been saved in another history than the one that ended the run, or
- *     that runs it. Each has a copy. Some may be in the listing too.
  */
-public record FoundRun(RunListing listing, List<SavedResult> disputed, List<SavedResult> stranded) {
-    /** Lists the stranded results that a record of the run lacks. A run that has finished has no others. */
-    public List<SavedResult> strandedBeyond(RunListing known) {
-        Set<String> names = known.results().stream().map(SavedResult::name).collect(Collectors.toSet());
-        boolean finished =
-                known.wholeStop().filter(stop -> stop.phase() == Phase.FINISHED).isPresent();
-        return stranded.stream()
-                .filter(result -> !finished && !names.contains(result.name()))
-                .toList();
-    }
+public record FoundRun(RunListing listing, List<SavedResult> disputed) {
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
@@ -40,14 +28,13 @@ public record FoundRun(RunListing listing, List<SavedResult> disputed, List<Save
     FoundRun keptAs(RunListing kept) {
         Map<String, BlobRef> found = new HashMap<>();
         listing.blobs().forEach(blob -> found.put(blob.sha256(), blob));
-        stranded.forEach(result -> found.put(result.blob().sha256(), result.blob()));
+
         Set<String> names = kept.results().stream().map(SavedResult::name).collect(Collectors.toSet());
         return new FoundRun(
                 kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
-                        .toList(),
-                stranded);
+                        .toList());
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found. */

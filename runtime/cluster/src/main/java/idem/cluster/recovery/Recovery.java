@@ -123,13 +123,13 @@ public final class Recovery implements AutoCloseable {
     /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
     public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
         try {
-            return attempt(lastKnownRun, survivors.ofTwoHistories());
+            return attempt(lastKnownRun);
         } catch (IOException e) {
             if (!hasHalted()) {
                 throw e;
             }
             workingLeader = null;
-            return attempt(lastKnownRun, true);
+            return attempt(lastKnownRun);
         }
     }
 
@@ -164,17 +164,14 @@ public final class Recovery implements AutoCloseable {
                         .orElse(false);
     }
 
-    private Report attempt(long lastKnownRun, boolean twoHistories) throws IOException, InterruptedException {
+    private Report attempt(long lastKnownRun) throws IOException, InterruptedException {
         Era era = needsNewGroup() ? latestEra.next() : latestEra;
         List<Address> nodes = new ArrayList<>(survivors.nodes());
         if (needsNewGroup()) {
             nodes.addAll(absentees.awaitLapse());
         }
         awaitEach(
-                nodes,
-                List.of(new Request.EnterEra(era, twoHistories, survivors.endedInBoth())),
-                where -> where.era().equals(era),
-                "enter the new era");
+                nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
         Leader leader = workingLeader != null ? workingLeader : found(nodes, era);
         // A node looks for its leader among the founders, of which none may be left.
         List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterEra(era));
@@ -194,7 +191,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing());
-            saveStranded(nodes, run);
+
             announceDisputed(nodes, found.nodes(), run);
         }
         commit(nodes, new Request.EndRecovery());
@@ -253,17 +250,6 @@ public final class Recovery implements AutoCloseable {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
             commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice));
-        }
-    }
-
-    /** The ledger lists no unconfirmed result in a run that is running, or whose end it knows. So these are saved now. */
-    private void saveStranded(List<Address> nodes, FoundRun run) throws IOException, InterruptedException {
-        if (!run.stranded().isEmpty()) {
-            List<SavedResult> lacking =
-                    run.strandedBeyond(listing(nodes, run.listing().identity()));
-            if (!lacking.isEmpty()) {
-                restore(nodes, run.listing().only(lacking, List.of()));
-            }
         }
     }
 

@@ -32,17 +32,9 @@ import java.util.stream.Stream;
  * @param silent the other addresses that the cluster's folder, the operator or any disk names
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
- * @param ofTwoHistories see {@link Findings#showTwoHistories}
- * @param endedInBoth see {@link Findings#endedInBoth}
  */
 public record Survivors(
-        Map<Address, Era> eras,
-        List<Address> silent,
-        List<FoundRun> runs,
-        long lastRun,
-        List<String> unreadable,
-        boolean ofTwoHistories,
-        Set<String> endedInBoth) {
+        Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs, long lastRun, List<String> unreadable) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -79,14 +71,7 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(
-                eras,
-                silent,
-                findings.runs(),
-                lastRun,
-                unreadable,
-                findings.showTwoHistories(),
-                findings.endedInBoth());
+        return new Survivors(eras, silent, findings.runs(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -135,13 +120,11 @@ public record Survivors(
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
-                        .toList(),
-                ofTwoHistories,
-                endedInBoth);
+                        .toList());
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(eras, silent, nextRuns, lastRun, unreadable, ofTwoHistories, endedInBoth);
+        return new Survivors(eras, silent, nextRuns, lastRun, unreadable);
     }
 
     public List<Address> nodes() {

@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ public sealed interface BlobRequest {
      * is under way takes them. It reads back each that it has not read within so many milliseconds.
      */
     record Hold(List<String> hashes, long readWithinMs) implements BlobRequest {}
+
+    /** Says that the control group has recorded some results. The answer means that the disk has synced that fact. */
+    record Confirm(long run, String runIdentity, List<SavedResult> results) implements BlobRequest {}
 
     /** Lists the next page of lasting copies, in the order of their hashes. The first is after the empty string. */
     record Survey(String after) implements BlobRequest {}

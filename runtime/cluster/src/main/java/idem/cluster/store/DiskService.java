@@ -8,6 +8,7 @@ import idem.cluster.transport.Peer;
 import idem.cluster.transport.RequestHandler;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -112,6 +113,8 @@ final class DiskService implements RequestHandler {
                 onDisk(() -> new BlobAnswer.Held(hashes.stream()
                         .filter(sha256 -> hold(sha256, readWithinMs))
                         .toList()));
+            case BlobRequest.Confirm(long run, String identity, List<SavedResult> results) ->
+                change(() -> timed(0, () -> names.confirm(run, identity, results)));
             case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
         };

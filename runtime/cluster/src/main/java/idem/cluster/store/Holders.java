@@ -4,6 +4,7 @@ import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,6 +38,12 @@ public final class Holders {
                 blobs.stream().mapToLong(blob -> 10 + blob.size() / 1_000).sum());
         return disks.ask(disk, hold, timeout)
                 .thenApply(answer -> answer instanceof BlobAnswer.Held(List<String> hashes) ? hashes : List.of());
+    }
+
+    /** Has a disk sync the fact that some results are saved, and yields whether it did. It never fails. */
+    public CompletableFuture<Boolean> confirm(Disk disk, long run, String runIdentity, List<SavedResult> results) {
+        return disks.ask(disk, new BlobRequest.Confirm(run, runIdentity, results), Timeouts.SLOW_ANSWER)
+                .thenApply(BlobAnswer.Done.class::isInstance);
     }
 
     /** Lists the blobs that each disk is said to hold, by its number. */

@@ -1,12 +1,17 @@
 package idem.cluster.store;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.util.List;
 
 /** A disk's own record of which blobs are results. It is thread-safe. */
 public interface ResultNames {
     /** Notes, durably, a result that is being written. */
     void label(ResultLabel label, BlobRef blob) throws IOException;
+
+    /** Notes, durably, that the control group has recorded some results. */
+    void confirm(long run, String runIdentity, List<SavedResult> results) throws IOException;
 
     /** Says whether a blob is part of any run that this disk has heard of, even one that the leader has forgotten. */
     boolean names(String sha256);

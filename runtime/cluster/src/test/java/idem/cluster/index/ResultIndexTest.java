@@ -64,14 +64,14 @@ class ResultIndexTest {
         Path file = folder.resolve("index");
         catchUp(new ResultIndex(file), ledgerWith(2500));
         List<String> told = new ArrayList<>();
-        assertThat(ResultIndex.read(file, told::add, _ -> {})).hasSize(3);
+        assertThat(ResultIndex.read(file, told::add)).hasSize(3);
         assertThat(told).isEmpty();
 
         byte[] bytes = Files.readAllBytes(file);
         Arrays.fill(bytes, 0, 100, (byte) 0);
         Files.write(file, bytes);
 
-        assertThat(ResultIndex.read(file, told::add, _ -> {})).hasSize(2);
+        assertThat(ResultIndex.read(file, told::add)).hasSize(2);
         assertThat(told).containsExactly(file.toString());
     }
 

@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.RunListing;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Origin;
@@ -37,7 +39,7 @@ class SavedCopiesTest {
         try (var cluster = new InProcessCluster(root, 3)) {
             growTo(cluster, 6);
             plant(cluster, 3, 4, 5, 0, 1, 2);
-            long first = save(cluster, "first", 3, 4, 5);
+            long first = restore(cluster, "first", 3, 4, 5);
             save(cluster, "second", 0, 1, 2);
             for (int disk = 3; disk < 6; disk++) {
                 List<Address> node = List.of(addressOf(cluster, disk));
@@ -151,6 +153,15 @@ class SavedCopiesTest {
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;
+    }
+
+    /** Only a recovery records a result that no majority of the voters holds. */
+    private static long restore(InProcessCluster cluster, String name, Integer... holders) {
+        var result = new SavedResult("result", new BlobRef(SHA256, CONTENT.length, List.of(holders)));
+        var stop = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
+        Request restore = new Request.Restore(new RunListing(1, name, null, stop, List.of(result), List.of()));
+        InProcessCluster.await(() -> cluster.ask(restore) instanceof Reply.Done);
+        return 1;
     }
 
     private static Path copyOn(InProcessCluster cluster, int disk) {

@@ -2,7 +2,6 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
@@ -31,8 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * A result was saved so late that no index heard of it. The voter then goes back to a backup in which the run is running,
- * and one other disk has the result.
+ * A result was saved so late that only its holder heard of it, or was stored and never saved. The voter then goes back to a
+ * backup in which the run is running, and one other disk has the result.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class StrandedResultsTest {
@@ -54,7 +53,7 @@ class StrandedResultsTest {
     @Test
     void itOutlastsACancellationOfTheRestoredRun() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, true);
+            Address holder = restoreBesideAHolder(cluster, Lead.NEW_LEADER, true);
             cluster.client.cancel(1);
             awaitTheEndInTheIndex(cluster);
             cluster.start(List.of(holder));
@@ -71,7 +70,7 @@ class StrandedResultsTest {
     @Test
     void itsDiskStaysIfItReturnsOnlyAfterTheRecovery() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, true);
+            Address holder = restoreBesideAHolder(cluster, Lead.NEW_LEADER, true);
             cluster.client.cancel(1);
             recover(cluster, holder);
             cluster.start(List.of(holder));
@@ -89,7 +88,7 @@ class StrandedResultsTest {
     @Test
     void aRunThatIsStillRunningGetsItToo() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, true);
+            Address holder = restoreBesideAHolder(cluster, Lead.NEW_LEADER, true);
             recover(cluster, holder);
             cluster.start(List.of(holder));
             cluster.awaitSettled(2);
@@ -104,7 +103,7 @@ class StrandedResultsTest {
     @EnumSource(names = {"SAME_LEADER", "NEW_LEADER"})
     void itsDiskStaysIfItReturnsOnlyAfterANewGroupWasMade(Lead lead) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, lead);
+            Address holder = restoreBesideAHolder(cluster, lead, true);
             cancelAndLoseTheGroup(cluster);
             recover(cluster, cluster.addresses().getFirst());
             cluster.start(List.of(holder));
@@ -122,7 +121,7 @@ class StrandedResultsTest {
     @Test
     void itIsKeptThoughNoLeaderMetItsDiskAndThatKnowsNoOtherLeader() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, Lead.SAME_LEADER);
+            Address holder = restoreBesideAHolder(cluster, Lead.SAME_LEADER, true);
             cancelAndLoseTheGroup(cluster);
             cluster.start(List.of(holder));
 
@@ -135,7 +134,7 @@ class StrandedResultsTest {
     @Test
     void aDiskThatReturnsLateAddsNothingToARunThatWasCancelledInTheOnlyHistory() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, false);
+            Address holder = restoreBesideAHolder(cluster, Lead.NONE, false);
             cancelAndLoseTheGroup(cluster);
             recover(cluster, cluster.addresses().getFirst());
             cluster.start(List.of(holder));
@@ -151,7 +150,7 @@ class StrandedResultsTest {
     @Test
     void aRecoveryFindsTheDisksThatHaltedTheGroupThoughNobodyNamesThem() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address first = restoreBesideAHolder(cluster, true);
+            Address first = restoreBesideAHolder(cluster, Lead.NEW_LEADER, true);
             Address second = cluster.newAddress();
             cluster.start(List.of(first));
             InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet);
@@ -197,12 +196,11 @@ class StrandedResultsTest {
         }
     }
 
-    /** The same bytes are on the disks if the result was never saved, and the voter has only restarted. */
+    /** But for the confirmation, the disks are as if the result had never been saved, and the voter had only restarted. */
     @Test
-    @OpenBug(name = "last-result-of-a-restored-run-is-left-out", symptom = "the run's results")
     void itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address holder = restoreBesideAHolder(cluster, false);
+            Address holder = restoreBesideAHolder(cluster, Lead.NONE, true);
             cluster.client.cancel(1);
             cluster.start(List.of(holder));
             cluster.awaitSettled(2);
@@ -214,10 +212,25 @@ class StrandedResultsTest {
     }
 
     @Test
+    void nothingIsAddedToACancelledRunThatAnotherHistoryOnlyStored() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address holder = restoreBesideAHolder(cluster, Lead.NEW_LEADER, false);
+            cluster.client.cancel(1);
+            awaitTheEndInTheIndex(cluster);
+            cluster.start(List.of(holder));
+            InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet);
+
+            recover(cluster, holder);
+            assertThat(cluster.client.results(1)).hasSize(3);
+            assertThat(cluster.client.status().behind()).isEmpty();
+        }
+    }
+
+    @Test
     void aNewGroupAddsNothingToARunThatWasCancelledInTheOnlyHistory() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             List<Address> founder = cluster.addresses();
-            Address holder = restoreBesideAHolder(cluster, false);
+            Address holder = restoreBesideAHolder(cluster, Lead.NONE, false);
             cluster.client.cancel(1);
             awaitTheEndInTheIndex(cluster);
             cluster.kill(founder);
@@ -231,16 +244,8 @@ class StrandedResultsTest {
         }
     }
 
-    /**
-     * Returns the holder, which is down, and has no seat.
-     *
-     * @param ahead whether its mark is from after the backup
-     */
-    private static Address restoreBesideAHolder(InProcessCluster cluster, boolean ahead) throws IOException {
-        return restoreBesideAHolder(cluster, ahead ? Lead.NEW_LEADER : Lead.NONE);
-    }
-
-    private static Address restoreBesideAHolder(InProcessCluster cluster, Lead lead) throws IOException {
+    /** Returns the holder, which is down, and has no seat. */
+    private static Address restoreBesideAHolder(InProcessCluster cluster, Lead lead, boolean saved) throws IOException {
         List<Address> founder = cluster.addresses();
         long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
         InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
@@ -259,6 +264,9 @@ class StrandedResultsTest {
         }
         Address holder = copyWithoutItsSeat(cluster);
         store(cluster, holder, identity);
+        if (saved) {
+            new ResultIndex(DataFolder.indexIn(cluster.data(holder))).confirm(1, identity, List.of(LAST));
+        }
         cluster.restore(founder.getFirst(), backup);
         cluster.start(founder);
         cluster.awaitSettled(1);

@@ -3,7 +3,6 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
@@ -123,7 +122,6 @@ class TrueRecoveryTest {
     }
 
     @Test
-    @OpenBug(name = "recovery-ends-a-run-whose-results-are-gone", symptom = "the restored run")
     void aRunIsLeftToComputeTheResultsOfWhichNoCopyIsLeft() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
@@ -133,6 +131,8 @@ class TrueRecoveryTest {
             RunStatus restored = recover(cluster).status().runs().getFirst();
 
             assertThat(restored.phase()).as("the restored run").isEqualTo(Phase.RUNNING);
+            assertThat(cluster.client.status().behind()).isEmpty();
+            assertThat(cluster.client.unreachable(run)).containsExactly("later0");
         }
     }
 

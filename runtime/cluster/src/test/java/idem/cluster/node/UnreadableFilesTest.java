@@ -67,8 +67,7 @@ class UnreadableFilesTest {
             data.openIndex();
 
             List<String> damaged = new ArrayList<>();
-            assertThat(ResultIndex.read(DataFolder.indexIn(root), damaged::add, _ -> {}))
-                    .isEmpty();
+            assertThat(ResultIndex.read(DataFolder.indexIn(root), damaged::add)).isEmpty();
             assertThat(damaged).isEmpty();
         }
     }

@@ -2,18 +2,14 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
-import idem.cluster.protocol.DiskHistory;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,43 +40,16 @@ class FindingsTest {
         assertThat(findings.runs().getFirst().isWhole()).isTrue();
     }
 
+    /** Whichever history the second disk is of, no client there was told of a result that it has not confirmed. */
     @Test
-    void anEndThatBothHistoriesHaveRulesOutAllOthers() {
-        add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
-        add(1, Set.of(1L, 3L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
-        add(2, Set.of(1L), run("a", null, List.of(), List.of(result("late", "2"))), "2");
-
-        assertThat(findings.runs().getFirst().stranded())
-                .as("the results to add")
-                .isEmpty();
-
-        add(3, Set.of(1L, 4L), run("a", null, List.of(), List.of()));
-        assertThat(findings.runs().getFirst().stranded())
-                .as("the results to add, with a third history")
-                .containsExactly(result("late", "2", 2));
-    }
-
-    /** The disks hold the same bytes if the second history saved the result, and must then have it added. */
-    @Test
-    @OpenBug(name = "recovery-adds-results-to-a-cancelled-run", symptom = "the results to add")
-    void soDoesOneThatTheOtherHistorysDisksHaveYetToHearOf() {
-        add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
-        add(1, Set.of(1L, 3L), run("a", null, List.of(), List.of(result("late", "2"))), "2");
-
-        assertThat(findings.runs().getFirst().stranded())
-                .as("the results to add")
-                .isEmpty();
-    }
-
-    @Test
-    void anEndRulesOutNoResultOfAnotherHistory() {
-        add(0, Set.of(1L, 2L), run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
-        add(1, Set.of(1L), run("a", null, List.of(), List.of(result("late", "2"), result("gone", "3"))), "2");
-        assertThat(findings.runs().getFirst().stranded()).isEmpty();
-
-        add(2, Set.of(1L, 3L), run("a", null, List.of(), List.of(result("saved", "4"))), "4");
-        assertThat(findings.runs().getFirst().stranded()).containsExactly(result("late", "2", 1));
+    void anEndRulesOutWhatWasOnlyStoredButNotWhatAnotherHistorySaved() {
+        add(0, run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
+        add(1, run("a", null, List.of(), List.of(result("late", "2"))), "2");
         assertThat(findings.runs().getFirst().listing().results()).containsExactly(result("saved", "1", 0));
+
+        add(2, run("a", null, List.of(result("last", "3")), List.of()), "3");
+        assertThat(findings.runs().getFirst().listing().results())
+                .containsExactly(result("saved", "1", 0), result("last", "3", 2));
     }
 
     @Test
@@ -104,16 +73,6 @@ class FindingsTest {
 
     private void add(int disk, RunListing run, String... copies) {
         findings.add(disk, new DiskContents(List.of(run), Set.of(copies), List.of()));
-    }
-
-    private void add(int disk, Set<Long> leaders, RunListing run, String... copies) {
-        Map<String, Integer> ends = run.stop() == null
-                ? Map.of()
-                : Map.of(run.identity(), run.stop().results());
-        var history = new DiskHistory(leaders, false, Lineage.Point.START, Map.of(), ends);
-        findings.add(
-                disk,
-                new DiskContents(List.of(run), Set.of(copies), List.of(), 0, List.of(), List.of(), history, List.of()));
     }
 
     private static RunListing run(

@@ -6,6 +6,7 @@ import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,13 +54,25 @@ public record RunState(
         return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
     }
 
-    public RunState withResults(List<SavedResult> nextResults) {
-        return with(course, nextResults);
+    /** Adds the results whose names are new. One that is known, but has no holder, takes that of the same bytes. */
+    public RunState adding(List<SavedResult> more) {
+        Map<String, SavedResult> offered = new LinkedHashMap<>();
+        more.forEach(result -> offered.putIfAbsent(result.name(), result));
+        List<SavedResult> next = new ArrayList<>(results.size() + offered.size());
+        for (SavedResult saved : results) {
+            SavedResult again = offered.remove(saved.name());
+            boolean found = again != null
+                    && saved.blob().holders().isEmpty()
+                    && again.blob().sha256().equals(saved.blob().sha256());
+            next.add(found ? again : saved);
+        }
+        next.addAll(offered.values());
+        return with(course, next);
     }
 
     /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
     public RunState stoppedAs(RunState other) {
-        return withResults(other.results).stop(other.phase, other.outcome, other.error);
+        return with(course, other.results).stop(other.phase, other.outcome, other.error);
     }
 
     /** Makes a run that has stopped, of which nothing else is left. */
@@ -149,11 +162,7 @@ public record RunState(
                                 + " stands, but the program or a machine is not deterministic");
             }
         }
-        List<SavedResult> next = new ArrayList<>(results);
-        command.results().stream()
-                .filter(result -> offered.containsKey(result.name()))
-                .forEach(next::add);
-        return with(course, next).withTrace(trace.with(command.traces()));
+        return adding(command.results()).withTrace(trace.with(command.traces()));
     }
 
     private RunState with(Course nextCourse, List<SavedResult> nextResults) {

@@ -5,7 +5,6 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Seat;
 import idem.cluster.transport.Address;
 import idem.engine.run.Phase;
@@ -35,24 +34,16 @@ import org.slf4j.LoggerFactory;
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
  * @param unreadable the files that could not be read to their ends
- * @param halted whether its group has met another history
- * @param committed the latest of its ledgers that a snapshot or the disk's mark shows to have been committed
  */
-public record SeatArchive(
-        List<RunListing> runs,
-        List<Address> nodes,
-        long lastRun,
-        List<String> unreadable,
-        boolean halted,
-        Ledger committed) {
+public record SeatArchive(List<RunListing> runs, List<Address> nodes, long lastRun, List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
     private static final Logger LOG = LoggerFactory.getLogger(SeatArchive.class);
 
     /** Reads each seat in a node's folder of seats. */
-    public static List<SeatArchive> readAll(Path seats, Mark mark) {
-        return foldersIn(seats).map(seat -> read(seat, mark)).toList();
+    public static List<SeatArchive> readAll(Path seats) {
+        return foldersIn(seats).map(seat -> read(seat)).toList();
     }
 
     public static boolean existsIn(Path seats) {
@@ -64,9 +55,9 @@ public record SeatArchive(
         return Stream.of(folders).filter(folder -> Seat.isId(folder.getName())).map(File::toPath);
     }
 
-    private static SeatArchive read(Path seat, Mark mark) {
+    private static SeatArchive read(Path seat) {
         List<Path> files = SeatFolders.contents(seat);
-        Replay replay = new Replay(mark);
+        Replay replay = new Replay();
         for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
             if (replay.startFrom(snapshot.file(), snapshot.index())) {
                 break;
@@ -90,9 +81,7 @@ public record SeatArchive(
                         .flatMap(nodes -> nodes)
                         .toList(),
                 replay.ledger.lastRun(),
-                replay.unreadable,
-                replay.ledger.roster().lineage().forkedAt() != null,
-                replay.committed);
+                replay.unreadable);
     }
 
     /**
@@ -127,22 +116,18 @@ public record SeatArchive(
 
     private static final class Replay {
         private final List<String> unreadable = new ArrayList<>();
-        private final Mark mark;
+
         private Ledger ledger = Ledger.EMPTY;
-        private Ledger committed = Ledger.EMPTY;
+
         private long nextIndex;
 
         /** The numbers of the runs that recoveries have restored. None ends before those have been committed. */
         private List<RunListing> recovered = List.of();
 
-        Replay(Mark mark) {
-            this.mark = mark;
-        }
-
         boolean startFrom(Path snapshot, long lastIndex) {
             try {
                 ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
-                committed = ledger;
+
                 nextIndex = lastIndex + 1;
                 return true;
             } catch (IOException | MalformedException e) {
@@ -179,9 +164,6 @@ public record SeatArchive(
 
         private void apply(Entry entry) {
             ledger = ledger.apply(entry);
-            if (ledger.roster().lineage().latestDraw() == mark.draw() && ledger.version() <= mark.version()) {
-                committed = ledger;
-            }
             if (entry instanceof Entry.EndRecovery) {
                 recovered = ledger.runs().stream()
                         .filter(run -> run.state().plan().sha256().isEmpty())

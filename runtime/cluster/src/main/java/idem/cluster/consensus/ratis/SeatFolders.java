@@ -111,20 +111,6 @@ public final class SeatFolders implements SeatDisk {
         }
     }
 
-    /** Reads a disk's mark. It changes nothing. */
-    public static Mark markIn(Path markFile) {
-        return MirroredFile.read(markFile).map(MARKS::decode).orElse(Mark.NONE);
-    }
-
-    /** Reads the draws of all the leaders up to a disk's mark, or none if they are not known. It changes nothing. */
-    public static Set<Long> drawsUpTo(Mark mark, Path markFile) {
-        return MirroredFile.read(leadersBeside(markFile))
-                .map(LEADERS::decode)
-                .map(Leaders::draws)
-                .filter(draws -> draws.contains(mark.draw()))
-                .orElse(Set.of());
-    }
-
     @Override
     public Executor io() {
         return threads;
