@@ -33,6 +33,10 @@ public record RunState(
         @Tag(8) @Nullable BlobRef outcome,
         @Tag(9) String error) {
 
+    /** Ends the error of a run whose replay disagrees with a saved result. */
+    public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
+            + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
+
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
         return new RunState(
                 Phase.RUNNING,
@@ -158,8 +162,7 @@ public record RunState(
                 return stop(
                         Phase.FAILED,
                         null,
-                        "a replay published " + saved.name() + " with other bytes than were saved; the saved result"
-                                + " stands, but the program or a machine is not deterministic");
+                        "a replay published " + saved.name() + " with other bytes than were saved" + EITHER_IS_WRONG);
             }
         }
         return adding(command.results()).withTrace(trace.with(command.traces()));
