@@ -99,7 +99,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
 - [large-value-before-the-first-view](large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
-- [last-result-of-a-restored-run-is-left-out](last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed (open in part).
+- [last-result-of-a-restored-run-is-left-out](last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed.
 - [last-seed-runs-nothing](last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [latecomer-is-fenced-but-never-joins](latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
@@ -189,7 +189,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-skips-a-run-in-the-backup](recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
-- [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ends a restored run that would have computed its lost results again.
+- [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.

@@ -1,10 +1,9 @@
 package idem.cluster.node;
 
-import idem.cluster.ledger.RunListing;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Sha256;
