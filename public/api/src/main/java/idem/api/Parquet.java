@@ -24,8 +24,6 @@ final class Parquet extends Table {
     /** Begins and ends each file. */
     static final String MAGIC = "PAR1";
 
-    private static final long EXACT_IN_A_DOUBLE = 1L << 53;
-
     private final ParquetSplit split;
     private final @Nullable ParquetColumn[] opened;
     private final long endRow;
@@ -179,6 +177,39 @@ final class Parquet extends Table {
     }
 
     @Override
+    int takeNumbers(int field, double[] into, int offset, boolean mayBeEmpty, double ifEmpty) {
+        ParquetColumn column = current(field);
+        double[] numbers = column.numbers();
+        int first = column.indexOf(row) + 1;
+        int at = first;
+        for (; at < numbers.length; at++) {
+            double number = numbers[at];
+            if (!Double.isFinite(number)) {
+                if (!mayBeEmpty || !column.values().isNull(at)) {
+                    break;
+                }
+                number = ifEmpty;
+            }
+            into[offset - first + at] = number;
+        }
+        row += at - first;
+        return at - first;
+    }
+
+    @Override
+    int takeLongs(int field, long[] into, int offset) {
+        ParquetColumn column = current(field);
+        long[] integers = column.integers;
+        int first = column.indexOf(row) + 1;
+        int at = first;
+        for (; at < integers.length && integers[at] != Values.NULL_LONG; at++) {
+            into[offset - first + at] = integers[at];
+        }
+        row += at - first;
+        return at - first;
+    }
+
+    @Override
     BigDecimal decimalAt(int field, String name) {
         return switch (valueAt(field)) {
             case BigDecimal decimal -> decimal;
@@ -204,13 +235,9 @@ final class Parquet extends Table {
     }
 
     private double convertedNumber(ParquetColumn column, int at, int field, String name) {
-        long[] longs = column.values().longs();
-        if (column.divisor > 0
-                && at < longs.length
-                && -EXACT_IN_A_DOUBLE < longs[at]
-                && longs[at] < EXACT_IN_A_DOUBLE) {
-            // Both operands are exact, so the one rounding gives the nearest double.
-            return longs[at] / column.divisor;
+        double[] numbers = column.numbers();
+        if (at < numbers.length && Double.isFinite(numbers[at])) {
+            return numbers[at];
         } else if (valueAt(field) instanceof Number number && Double.isFinite(number.doubleValue())) {
             return number.doubleValue();
         }

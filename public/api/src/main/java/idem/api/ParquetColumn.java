@@ -12,13 +12,14 @@ import java.util.List;
 /** One column's place in a split: a decoded page, its chunk's dictionary, and where the next page is. */
 final class ParquetColumn {
     private static final int MAX_EXACT_SCALE = 18;
+    private static final double EXACT_IN_A_DOUBLE = 0x1p53;
 
     final Field field;
 
     /** What its longs are divided by to give numbers, or 0 if that would not be exact or they are no numbers. */
-    final double divisor;
+    private final double divisor;
 
-    /** The page's values if they are floats, and otherwise empty. */
+    /** The page's values if they are floats, or once {@link #numbers} has converted them. Otherwise it is empty. */
     double[] doubles = {};
 
     /** The page's values if they are integers, and otherwise empty. */
@@ -50,6 +51,21 @@ final class ParquetColumn {
 
     int indexOf(long row) {
         return (int) (row - pageFirstRow);
+    }
+
+    /** {@return the page's values as doubles, with NaN for each that takes more care, or none if they all do} */
+    double[] numbers() {
+        long[] longs = page.values().longs();
+        if (doubles.length < longs.length && divisor > 0) {
+            double[] numbers = new double[longs.length];
+            for (int at = 0; at < longs.length; at++) {
+                long value = longs[at];
+                // Both operands are exact, so the one rounding gives the nearest double.
+                numbers[at] = Math.abs((double) value) < EXACT_IN_A_DOUBLE ? value / divisor : Double.NaN;
+            }
+            doubles = numbers;
+        }
+        return doubles;
     }
 
     void advanceTo(long row) {

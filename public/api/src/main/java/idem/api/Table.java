@@ -174,23 +174,34 @@ public abstract sealed class Table permits Csv, Parquet {
     }
 
     /** {@return a column's {@linkplain #number numbers} in all the rows that are still to come} The cursor stays. */
-    public double[] numbers(String column) {
+    public final double[] numbers(String column) {
+        return numbers(column, false, 0);
+    }
+
+    /** {@return the same as {@link #numbers(String)}, with {@code ifEmpty} for each field that {@link #isEmpty}} */
+    public final double[] numbers(String column, double ifEmpty) {
+        return numbers(column, true, ifEmpty);
+    }
+
+    private double[] numbers(String column, boolean mayBeEmpty, double ifEmpty) {
         int field = field(column);
         double[] values = new double[remainingRows()];
         Table rows = fork();
         for (int at = 0; rows.next(); at++) {
-            values[at] = rows.numberAt(field, column);
+            values[at] = mayBeEmpty && rows.isEmptyAt(field) ? ifEmpty : rows.numberAt(field, column);
+            at += rows.takeNumbers(field, values, at + 1, mayBeEmpty, ifEmpty);
         }
         return values;
     }
 
     /** {@return a column's {@linkplain #longInteger whole numbers} in all the rows that are still to come} The cursor stays. */
-    public long[] longIntegers(String column) {
+    public final long[] longIntegers(String column) {
         int field = field(column);
         long[] values = new long[remainingRows()];
         Table rows = fork();
         for (int at = 0; rows.next(); at++) {
             values[at] = rows.longAt(field, column);
+            at += rows.takeLongs(field, values, at + 1);
         }
         return values;
     }
@@ -232,6 +243,16 @@ public abstract sealed class Table permits Csv, Parquet {
     abstract BigDecimal decimalAt(int field, String column);
 
     abstract boolean hasPlusAt(int field);
+
+    /** Moves past the rows whose numbers are already decoded and need no check, and returns how many it has copied. */
+    int takeNumbers(int field, double[] into, int offset, boolean mayBeEmpty, double ifEmpty) {
+        return 0;
+    }
+
+    /** Does the same for whole numbers. */
+    int takeLongs(int field, long[] into, int offset) {
+        return 0;
+    }
 
     /** {@return a field as a message shows it} */
     String shownAt(int field) {
