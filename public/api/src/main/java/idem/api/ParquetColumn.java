@@ -30,6 +30,7 @@ final class ParquetColumn {
     private final InputFile file;
     private final List<RowGroup> groups;
     private final int chunkIndex;
+    private double[] converted = {};
     private int group = -1;
     private long groupEndRow;
     private long pageFirstRow;
@@ -57,11 +58,13 @@ final class ParquetColumn {
     double[] numbers() {
         long[] longs = page.values().longs();
         if (doubles.length < longs.length && divisor > 0) {
-            double[] numbers = new double[longs.length];
+            converted = converted.length == longs.length ? converted : new double[longs.length];
+            double[] numbers = converted;
             for (int at = 0; at < longs.length; at++) {
-                long value = longs[at];
+                double value = (double) longs[at];
                 // Both operands are exact, so the one rounding gives the nearest double.
-                numbers[at] = Math.abs((double) value) < EXACT_IN_A_DOUBLE ? value / divisor : Double.NaN;
+                numbers[at] =
+                        Math.abs(value) >= EXACT_IN_A_DOUBLE ? Double.NaN : divisor == 1 ? value : value / divisor;
             }
             doubles = numbers;
         }

@@ -115,6 +115,13 @@ class CsvAsSavedTest {
     }
 
     @Test
+    void anEmptyNumberIsRefusedUnlessSomethingStandsForIt() {
+        Table rows = open("a,b\n1,x\n ,x\n2,x\n");
+        assertThat(rows.numbers("a", -1)).containsExactly(1, -1, 2);
+        assertThatThrownBy(() -> rows.numbers("a")).hasMessageStartingWith("t.csv:3: a must be");
+    }
+
+    @Test
     void prefersTheExactNameAndRefusesToChooseAmongOthers() {
         Table rows = atLast("Loss,loss,a_b,A B/n1,2,3,4");
         assertThat(rows.longInteger("loss")).isEqualTo(2);

@@ -56,9 +56,10 @@ final class PageReader {
         return switch (header.getType()) {
             case DICTIONARY_PAGE -> {
                 int count = header.getDictionary_page_header().getNum_values();
-                require(count <= (long) length * Byte.SIZE);
-                Values dictionary = decoder.decode(Encoding.PLAIN, unpacked(body, 0, length, true), count);
-                yield new Page(0, previous.values(), dictionary, in.position());
+                require(count >= 0 && count <= (long) length * Byte.SIZE);
+                PageArrays dictionary = new PageArrays(Values.none(), count);
+                decoder.decode(Encoding.PLAIN, unpacked(body, 0, length, true), count, dictionary);
+                yield new Page(0, previous.values(), dictionary.spread(count, new boolean[0]), in.position());
             }
             case DATA_PAGE -> {
                 DataPageHeader data = header.getData_page_header();
@@ -97,55 +98,36 @@ final class PageReader {
             count = 0;
             for (int row = 0; row < rows; row++) {
                 nulls[row] = present[row] == 0;
-                count += nulls[row] ? 0 : 1;
+                count += present[row];
             }
         }
-        Values values;
-        if (count == 0) {
-            values = Values.none();
-        } else if (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY) {
+        PageArrays values = new PageArrays(previous.values(), rows);
+        if (count > 0 && (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY)) {
             int bits = content.get();
-            values = lookUp(previous.dictionary(), Runs.decode(content, bits, count), count);
+            lookUp(previous.dictionary(), Runs.decode(content, bits, count), count, values);
+        } else if (count > 0) {
+            decoder.decode(encoding, content, count, values);
+        }
+        return new Page(rows, values.spread(count, nulls), previous.dictionary(), end);
+    }
+
+    private static void lookUp(Values dictionary, int[] indexes, int count, PageArrays into) {
+        if (dictionary.longs().length > 0) {
+            long[] longs = into.longs();
+            for (int at = 0; at < count; at++) {
+                longs[at] = dictionary.longs()[indexes[at]];
+            }
+        } else if (dictionary.doubles().length > 0) {
+            double[] doubles = into.doubles();
+            for (int at = 0; at < count; at++) {
+                doubles[at] = dictionary.doubles()[indexes[at]];
+            }
         } else {
-            values = decoder.decode(encoding, content, count);
+            var objects = into.objects();
+            for (int at = 0; at < count; at++) {
+                objects[at] = dictionary.objects()[indexes[at]];
+            }
         }
-        return new Page(rows, count == rows ? values : withNulls(values, nulls), previous.dictionary(), end);
-    }
-
-    private static Values lookUp(Values dictionary, int[] indexes, int count) throws IOException {
-        long[] fromLongs = dictionary.longs();
-        double[] fromDoubles = dictionary.doubles();
-        long[] longs = new long[fromLongs.length > 0 ? count : 0];
-        double[] doubles = new double[fromDoubles.length > 0 ? count : 0];
-        Object[] objects = new Object[dictionary.objects().length > 0 ? count : 0];
-        require(longs.length + doubles.length + objects.length > 0);
-        for (int at = 0; at < longs.length; at++) {
-            longs[at] = fromLongs[indexes[at]];
-        }
-        for (int at = 0; at < doubles.length; at++) {
-            doubles[at] = fromDoubles[indexes[at]];
-        }
-        for (int at = 0; at < objects.length; at++) {
-            objects[at] = dictionary.objects()[indexes[at]];
-        }
-        return new Values(longs, doubles, objects, new boolean[0]);
-    }
-
-    /** {@return the values moved to their rows} */
-    private static Values withNulls(Values dense, boolean[] nulls) {
-        long[] longs = new long[dense.longs().length > 0 ? nulls.length : 0];
-        double[] doubles = new double[dense.doubles().length > 0 ? nulls.length : 0];
-        Object[] objects = new Object[dense.objects().length > 0 ? nulls.length : 0];
-        for (int row = 0, next = 0; row < longs.length; row++) {
-            longs[row] = nulls[row] ? Values.NULL_LONG : dense.longs()[next++];
-        }
-        for (int row = 0, next = 0; row < doubles.length; row++) {
-            doubles[row] = nulls[row] ? Double.NaN : dense.doubles()[next++];
-        }
-        for (int row = 0, next = 0; row < objects.length; row++) {
-            objects[row] = nulls[row] ? null : dense.objects()[next++];
-        }
-        return new Values(longs, doubles, objects, nulls);
     }
 
     private ByteBuffer unpacked(byte[] body, int start, int length, boolean compressed) throws IOException {

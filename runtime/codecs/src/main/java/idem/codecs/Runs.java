@@ -34,6 +34,9 @@ final class Runs {
                 for (int shift = 0; shift < bits; shift += Byte.SIZE) {
                     value |= Byte.toUnsignedInt(in.get()) << shift;
                 }
+                if (bits < Integer.SIZE && value >>> bits != 0) {
+                    throw new IllegalArgumentException("a run's value is too wide");
+                }
                 int end = at + Math.min(header >>> 1, count - at);
                 Arrays.fill(numbers, at, end, value);
                 at = end;

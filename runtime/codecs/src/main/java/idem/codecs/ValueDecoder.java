@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import idem.api.InvalidInputException;
 import idem.api.spi.Field;
 import idem.api.spi.Field.Kind;
-import idem.api.spi.Values;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -14,13 +13,13 @@ import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.UUID;
-import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.IntToLongFunction;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.column.ValuesType;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.io.api.Binary;
 
 /** Decodes the values of a page that has no dictionary's indexes. Plain numbers are copied, and the library does the rest. */
 final class ValueDecoder {
@@ -36,54 +35,73 @@ final class ValueDecoder {
         this.field = field;
     }
 
-    Values decode(Encoding encoding, ByteBuffer content, int count) throws IOException {
-        boolean numbers = switch (field.storage()) {
-            case Field.INT32, Field.INT64, Field.FLOAT, Field.DOUBLE -> true;
-            default -> false;
-        };
-        Values values = numbers && encoding == Encoding.PLAIN ? copy(content, count) : read(encoding, content, count);
-        return field.kind() == Kind.UNSIGNED ? unsigned(values.longs()) : values;
+    void decode(Encoding encoding, ByteBuffer content, int count, PageArrays into) throws IOException {
+        if (encoding != Encoding.PLAIN || !copy(content, count, into)) {
+            read(encoding, content, count, into);
+        }
+        if (field.kind() == Kind.UNSIGNED) {
+            makeUnsigned(count, into);
+        }
     }
 
-    private Values copy(ByteBuffer content, int count) {
+    /** {@return false if the values are not numbers} */
+    private boolean copy(ByteBuffer content, int count, PageArrays into) {
         int start = content.position();
-        if (field.storage() == Field.DOUBLE) {
-            double[] doubles = new double[count];
-            content.asDoubleBuffer().get(doubles);
-            return of(doubles);
-        } else if (field.storage() == Field.FLOAT) {
-            double[] doubles = new double[count];
-            for (int at = 0; at < count; at++) {
-                doubles[at] = content.getFloat(start + at * Float.BYTES);
+        switch (field.storage()) {
+            case Field.INT64 -> content.asLongBuffer().get(into.longs(), 0, count);
+            case Field.DOUBLE -> content.asDoubleBuffer().get(into.doubles(), 0, count);
+            case Field.INT32 -> {
+                long[] longs = into.longs();
+                for (int at = 0; at < count; at++) {
+                    longs[at] = content.getInt(start + at * Integer.BYTES);
+                }
             }
-            return of(doubles);
-        }
-        long[] longs = new long[count];
-        if (field.storage() == Field.INT64) {
-            content.asLongBuffer().get(longs);
-        } else {
-            for (int at = 0; at < count; at++) {
-                longs[at] = content.getInt(start + at * Integer.BYTES);
+            case Field.FLOAT -> {
+                double[] doubles = into.doubles();
+                for (int at = 0; at < count; at++) {
+                    doubles[at] = content.getFloat(start + at * Float.BYTES);
+                }
+            }
+            default -> {
+                return false;
             }
         }
-        return of(longs);
+        return true;
     }
 
-    private Values read(Encoding encoding, ByteBuffer content, int count) throws IOException {
+    private void read(Encoding encoding, ByteBuffer content, int count, PageArrays into) throws IOException {
         ValuesReader reader = org.apache.parquet.column.Encoding.valueOf(encoding.name())
                 .getValuesReader(Schemas.descriptorOf(field), ValuesType.VALUES);
         reader.initFromPage(count, ByteBufferInputStream.wrap(content.slice()));
-        return switch (field.storage()) {
-            case Field.BOOLEAN -> longs(count, _ -> reader.readBoolean() ? 1 : 0);
-            case Field.INT32 -> longs(count, _ -> reader.readInteger());
-            case Field.INT64 -> longs(count, _ -> reader.readLong());
-            case Field.FLOAT -> doubles(count, _ -> reader.readFloat());
-            case Field.DOUBLE -> doubles(count, _ -> reader.readDouble());
-            default ->
-                field.kind() == Kind.DECIMAL && field.precision() > 0 && field.precision() <= DIGITS_IN_A_LONG
-                        ? longs(count, _ -> new BigInteger(reader.readBytes().getBytes()).longValueExact())
-                        : objects(count, _ -> objectOf(reader.readBytes().getBytes()));
-        };
+        switch (field.storage()) {
+            case Field.BOOLEAN -> fill(into.longs(), count, () -> reader.readBoolean() ? 1 : 0);
+            case Field.INT32 -> fill(into.longs(), count, reader::readInteger);
+            case Field.INT64 -> fill(into.longs(), count, reader::readLong);
+            case Field.FLOAT -> fill(into.doubles(), count, reader::readFloat);
+            case Field.DOUBLE -> fill(into.doubles(), count, reader::readDouble);
+            default -> {
+                if (field.kind() == Kind.DECIMAL && field.precision() > 0 && field.precision() <= DIGITS_IN_A_LONG) {
+                    fill(into.longs(), count, () -> unscaled(reader.readBytes()));
+                } else {
+                    var objects = into.objects();
+                    for (int at = 0; at < count; at++) {
+                        objects[at] = objectOf(reader.readBytes().getBytes());
+                    }
+                }
+            }
+        }
+    }
+
+    private static long unscaled(Binary decimal) {
+        if (decimal.length() > Long.BYTES) {
+            return new BigInteger(decimal.getBytes()).longValueExact();
+        }
+        ByteBuffer bytes = decimal.toByteBuffer();
+        long value = bytes.get();
+        while (bytes.hasRemaining()) {
+            value = value << Byte.SIZE | Byte.toUnsignedInt(bytes.get());
+        }
+        return value;
     }
 
     private Object objectOf(byte[] bytes) {
@@ -112,38 +130,30 @@ final class ValueDecoder {
         return text;
     }
 
-    private Values unsigned(long[] longs) {
-        if (field.storage() == Field.INT32) {
-            Arrays.setAll(longs, at -> Integer.toUnsignedLong((int) longs[at]));
+    private void makeUnsigned(int count, PageArrays into) {
+        long[] longs = into.longs();
+        long signs = 0;
+        for (int at = 0; at < count; at++) {
+            longs[at] = field.storage() == Field.INT32 ? Integer.toUnsignedLong((int) longs[at]) : longs[at];
+            signs |= longs[at];
         }
-        return Arrays.stream(longs).allMatch(value -> value >= 0)
-                ? of(longs)
-                : objects(longs.length, at -> new BigDecimal(Long.toUnsignedString(longs[at])));
+        if (signs < 0) {
+            var objects = into.objects();
+            for (int at = 0; at < count; at++) {
+                objects[at] = new BigDecimal(Long.toUnsignedString(longs[at]));
+            }
+        }
     }
 
-    private static Values longs(int count, IntToLongFunction value) {
-        long[] longs = new long[count];
-        Arrays.setAll(longs, value);
-        return of(longs);
+    private static void fill(long[] longs, int count, LongSupplier next) {
+        for (int at = 0; at < count; at++) {
+            longs[at] = next.getAsLong();
+        }
     }
 
-    private static Values doubles(int count, IntToDoubleFunction value) {
-        double[] doubles = new double[count];
-        Arrays.setAll(doubles, value);
-        return of(doubles);
-    }
-
-    private static Values objects(int count, IntFunction<Object> value) {
-        Object[] objects = new Object[count];
-        Arrays.setAll(objects, value);
-        return new Values(new long[0], new double[0], objects, new boolean[0]);
-    }
-
-    private static Values of(long[] longs) {
-        return new Values(longs, new double[0], new Object[0], new boolean[0]);
-    }
-
-    private static Values of(double[] doubles) {
-        return new Values(new long[0], doubles, new Object[0], new boolean[0]);
+    private static void fill(double[] doubles, int count, DoubleSupplier next) {
+        for (int at = 0; at < count; at++) {
+            doubles[at] = next.getAsDouble();
+        }
     }
 }

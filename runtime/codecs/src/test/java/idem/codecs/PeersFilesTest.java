@@ -45,6 +45,23 @@ class PeersFilesTest {
         assertThat(rows).isEqualTo(500);
     }
 
+    @ParameterizedTest
+    @MethodSource("samples")
+    void aColumnAtOnceHasItsRowsNumbers(String name) throws IOException {
+        Table rows = Table.open(file(name));
+        rows.next();
+        for (int column = 0; column <= 6; column++) {
+            int at = column;
+            assertThat(rows.numbers(rows.columns().get(at), -7))
+                    .isEqualTo(LongStream.range(1, 500)
+                            .mapToDouble(row -> Sample.row(row).get(at) instanceof Number n ? n.doubleValue() : -7)
+                            .toArray());
+        }
+        assertThatThrownBy(() -> rows.numbers("float64")).hasMessageContainingAll("row 4: float64", "is null");
+        assertThatThrownBy(() -> rows.longIntegers("int32")).hasMessageContainingAll("row 12: int32", "is null");
+        assertThat(rows.row()).isZero();
+    }
+
     @Test
     void aColumnMayFirstBeReadInAnyRow() throws IOException {
         for (int row : new int[] {1, 299, 300, 499}) {
