@@ -20,4 +20,5 @@ parses 600 zones in every client.
 
 **Test.** `OtherJdkDataTest`, on a copy of the JDK.
 
-**Cost.** A client that differs is refused even if its program never asks for a zone.
+**Cost.** A client that differs is refused even if its program never asks for a zone. The checksums take about 58 ms of processor time in a cold JVM (three runs: locales 26 to 30,
+zones and files 17 to 23, providers 7 to 10, digests 2). So the command works them out, with the build's hash, on a thread of their own while it parses its options.

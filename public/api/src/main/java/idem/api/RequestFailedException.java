@@ -1,14 +1,20 @@
 package idem.api;
+import org.jspecify.annotations.Nullable;
 
 import java.util.Objects;
 
 /**
  * Thrown by {@link Future#get} when the request threw. Exceptions are not values, so only the class name and message of
- * the original travel. If this exception escapes a request in turn, they are passed on unchanged.
+ * the original travel. If this exception escapes a request in turn, they are passed on unchanged. If it halts an
+ * object, the run's report shows where the original was thrown.
  */
 public final class RequestFailedException extends RuntimeException {
     private final String type;
     private final String detail;
+
+    /** The requests that it came through. Only Idem's reports read it, so that no result depends on it. */
+    @SuppressWarnings("UnusedVariable")
+    private String @Nullable [] route;
 
     /** Describes an exception by its class name and its message, which is empty if it had none. */
     public RequestFailedException(String type, String detail) {

@@ -1,4 +1,7 @@
 package idem.reference;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 
 import idem.api.Future;
 import idem.api.Merged;
@@ -168,6 +171,7 @@ final class ActiveObject extends WiredActivity {
         } catch (RuntimeException fromTracer) {
             abort(fromTracer);
         }
+        long number = chronicle.served();
         Method method = request.type().method();
         Promise<?> promise = request.promise();
         Words reply;
@@ -182,12 +186,14 @@ final class ActiveObject extends WiredActivity {
             reply = Encoder.value(returned);
         } catch (Throwable e) {
             Throwable thrown = e instanceof InvocationTargetException wrapper ? wrapper.getTargetException() : e;
+            ThrowSite site = ThrowSite.ofRequest(id(), name(), number, method.getName(), request.sender(), request.senderName());
             if (promise == null || Unavailable.is(thrown)) {
-                throw halt(method.getName(), thrown);
+                throw halt(site, thrown);
             }
             RequestFailedException failed = Exceptions.summary(thrown);
-            run.threw(Thrown.byRequest(
-                    id(), name(), method.getName(), String.valueOf(failed.getMessage()), Exceptions.location(thrown)));
+            Trace trace = Trace.of(site, thrown, failed);
+            run.threw(Thrown.byRequest(site, String.valueOf(failed.getMessage()), Exceptions.location(thrown)), trace);
+            promise.route = Route.of(trace);
             reply = Encoder.failure(failed);
         }
         chronicle.replied(reply);
@@ -273,7 +279,7 @@ final class ActiveObject extends WiredActivity {
                 return ready.value();
             }
             if (answer instanceof RequestFailedException failed) {
-                throw failed;
+                throw Route.attach(failed, promise.route);
             }
             promise = run.promiseOf((NamedFuture<?>) Objects.requireNonNull(answer))
                     .furthest();
@@ -374,14 +380,15 @@ final class ActiveObject extends WiredActivity {
         try {
             return programCode.get();
         } catch (Throwable thrown) {
-            throw halt(during, thrown);
+            throw halt(ThrowSite.betweenRequests(id(), name(), chronicle.served(), during), thrown);
         }
     }
 
     /** Never returns, so that no handler or {@code finally} block of a method further out runs. */
-    private IllegalStateException halt(String during, Throwable thrown) {
-        String exception = String.valueOf(Exceptions.summary(thrown).getMessage());
-        failure = new Failure(address.id(), name(), during, exception, Exceptions.location(thrown));
+    private IllegalStateException halt(ThrowSite site, Throwable thrown) {
+        RequestFailedException summary = Exceptions.summary(thrown);
+        failure = new Failure(id(), name(), site.during(), String.valueOf(summary.getMessage()), Exceptions.location(thrown));
+        run.halted(Trace.of(site, thrown, summary));
         mailbox.lanes().forEach(Lane::discard);
         sleep(Wait::nobody);
         return new IllegalStateException(name() + " was woken after it halted");

@@ -77,6 +77,10 @@ final class Chronicle {
         add(PUBLISHED, nameAndContent);
     }
 
+    long served() {
+        return served;
+    }
+
     History history(String name) {
         return new History(name, served, hash, milestones);
     }

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** The future of a request or a task. It is filled with the words of what the request returned, which may be another future. */
 final class Promise<T> extends NamedFuture<T> {
     private static final WeakReference<Object> NOTHING = new WeakReference<>(null);
+    private static final String[] NO_ROUTE = {};
+
+    /** Where its failure came from. It is set before the reply is. */
+    String[] route = NO_ROUTE;
 
     private final String callee;
     private final String method;

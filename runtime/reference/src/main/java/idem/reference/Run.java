@@ -1,4 +1,6 @@
 package idem.reference;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Traces;
 
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
@@ -50,6 +52,7 @@ final class Run {
     private final Set<String> published = new HashSet<>();
     private final Chronicle.ChildSums childSums = new Chronicle.ChildSums();
     private final AtomicReference<Thrown> thrown = new AtomicReference<>(Thrown.NONE);
+    private final AtomicReference<Traces> traces = new AtomicReference<>(Traces.NONE);
 
     Run(
             CheckedProgram program,
@@ -84,11 +87,16 @@ final class Run {
                 requestTypes.servedByName(),
                 all.stream().flatMap(object -> object.failure().stream()).toList(),
                 all.stream().flatMap(object -> object.unfinished().stream()).toList(),
-                Objects.requireNonNull(thrown.get()));
+                Objects.requireNonNull(thrown.get()), Objects.requireNonNull(traces.get()));
     }
 
-    void threw(Thrown one) {
+    void threw(Thrown one, Trace trace) {
         var _ = thrown.accumulateAndGet(one, Thrown::plus);
+        var _ = traces.accumulateAndGet(Traces.ofFailedFuture(trace), Traces::plus);
+    }
+
+    void halted(Trace trace) {
+        var _ = traces.accumulateAndGet(Traces.ofHalt(trace), Traces::plus);
     }
 
     private void create(WiredObject object) {

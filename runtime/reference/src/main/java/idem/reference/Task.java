@@ -1,4 +1,7 @@
 package idem.reference;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
@@ -35,8 +38,9 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
             return Encoder.value(Future.of(function.apply(new Decoder(argument).value())));
         } catch (Throwable thrown) {
             RequestFailedException failed = Exceptions.summary(thrown);
-            run.threw(
-                    Thrown.byTask(promise.caller(), callerName, promise.number(), String.valueOf(failed.getMessage())));
+            Trace trace = Trace.of(ThrowSite.ofTask(promise.caller(), callerName, promise.number()), thrown, failed);
+            run.threw(Thrown.byTask(trace.site(), String.valueOf(failed.getMessage())), trace);
+            promise.route = Route.of(trace);
             return Encoder.failure(failed);
         }
     }

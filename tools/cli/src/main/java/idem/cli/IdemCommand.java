@@ -54,7 +54,6 @@ public final class IdemCommand {
 
     private IdemCommand() {}
 
-    /** Is asked only for {@code --version}, so that no other command pays for the hash. */
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
@@ -66,6 +65,8 @@ public final class IdemCommand {
         if (arguments.length > 0 && arguments[0].equals("node")) {
             LogBuffer.install();
         }
+        // Most commands need this, and it takes less time than parsing their options does.
+        Thread.ofPlatform().name("build").daemon().start(Build::describe);
         System.exit(execute(
                 // Not System.out, which would hide a failure to write.
                 new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),

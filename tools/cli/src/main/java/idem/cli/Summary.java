@@ -11,8 +11,9 @@ import java.util.Locale;
 record Summary(String name, Outcome outcome, int results, int recoveries, double seconds) {
     /** Prints any failures and then the summary, and returns the exit code. */
     int print(PrintWriter err, JsonOption json, String resultsAt) {
-        outcome.report().stream().map(Table::printable).forEach(err::println);
+        outcome.reportWithTraces().stream().map(Table::printable).forEach(err::println);
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(err, warning));
+        Ending.unexplainedThrow(outcome).stream().map(Table::printable).forEach(err::println);
         json.print(
                 String.format(
                         Locale.ROOT,
@@ -36,7 +37,8 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
                                 .put("results", results)
                                 .put("recoveries", recoveries)
                                 .put("receipt", outcome.receipt())
-                                .put("report", outcome.report()),
+                                .put("report", outcome.report())
+.put("traces", Ending.traces(outcome)),
                         outcome.thrown()));
         return outcome.succeeded() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }

@@ -101,7 +101,10 @@ class VerifyCommandTest {
                 .contains("failure or wait number 1 is absent in the manifest")
                 .contains("the\\doubler, at request 5 (it served 100 in the manifest, and 5 on the reference)");
         out = folder.resolve("failed");
-        assertThat(reference(out).exitCode()).isEqualTo(ExitCode.RUN_FAILED);
+        Invocation failed = reference(out);
+        assertThat(failed.exitCode()).isEqualTo(ExitCode.RUN_FAILED);
+        assertThat(failed.err()).contains("in the\\doubler, request 5: take from source", "at idem.samples.Pipeline.");
+        assertThat(folder.resolve("failed.manifest")).content().doesNotContain("idem.samples.Pipeline");
         assertThat(verify().out()).startsWith("identical").contains("fails in the same way");
     }
 

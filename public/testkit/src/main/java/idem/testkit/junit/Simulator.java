@@ -29,7 +29,7 @@ public final class Simulator {
         Answer answer = runToAnyEnd(program, input);
         if (!answer.outcome().succeeded()) {
             throw new AssertionError(program.getSimpleName() + " failed, on the reference too:\n"
-                    + String.join("\n", answer.outcome().report()));
+                    + String.join("\n", answer.outcome().reportWithTraces()));
         }
         return answer;
     }

@@ -100,7 +100,7 @@ public final class Simulation {
         return new Verdict(seed, List.copyOf(violations), coverage, cluster.timeline.trace());
     }
 
-    private @Nullable Outcome outcome() {
+    @Nullable Outcome outcome() {
         BlobRef blob = seen.outcome();
         byte[] encoded = blob == null ? null : cluster.storage.read(blob);
         if (blob != null && encoded == null) {

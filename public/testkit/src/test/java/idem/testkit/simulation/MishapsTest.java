@@ -60,7 +60,7 @@ class MishapsTest {
     void framesThatAnEarlierRunLeftAreForgotten() {
         assertPassesAfter(strand -> {
             strand.suspend();
-            strand.beginFrame("Dead;method$resumed;Dead.java", 1, 0);
+            strand.beginFrame("Dead;method$resumed;Dead.java", 0);
             strand.saveWord(7);
         });
     }

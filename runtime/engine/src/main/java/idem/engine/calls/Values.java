@@ -1,4 +1,7 @@
 package idem.engine.calls;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import idem.verifier.outcome.Route;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
@@ -98,17 +101,24 @@ public final class Values {
         }
     }
 
-    /** Writes a whole reply that says that its request threw. */
-    public void writeFailure(String type, String message, WordWriter out) {
+    /** Writes a whole reply that says that its request threw, and returns how many of its words belong in a history. */
+    public int writeFailure(RequestFailedException failure, String[] route, WordList out) {
         out.putInt(FAILURE);
-        out.putString(type);
-        out.putString(message);
+        out.putString(failure.type());
+        out.putString(failure.detail());
+        int wordsInHistory = out.size();
+        out.putInt(route.length);
+        Stream.of(route).forEach(out::putString);
+        return wordsInHistory;
     }
 
     /** Reads a whole reply whose tag is {@link #FAILURE}, starting at that tag. */
     public RequestFailedException readFailure(WordReader in) {
         in.take(1);
-        return new RequestFailedException(in.getString(), in.getString());
+        var failure = new RequestFailedException(in.getString(), in.getString());
+        String[] route = new String[in.getInt()];
+        Arrays.setAll(route, _ -> in.getString());
+        return Route.attach(failure, route);
     }
 
     /** {@return whether the value that starts with {@code tag} is the future of a request, in either form} */

@@ -51,7 +51,7 @@ final class OutcomeCollector {
                 Stream.concat(rest.failures().stream(), part.failures().stream())
                         .toList(),
                 Stream.concat(rest.waits().stream(), part.waits().stream()).toList(),
-                rest.thrown().plus(part.thrown()));
+                rest.thrown().plus(part.thrown()), rest.traces().plus(part.traces()));
         parts.set(ended.shard());
     }
 
@@ -91,6 +91,6 @@ final class OutcomeCollector {
                 rest.requestsByMethod(),
                 rest.failures(),
                 rest.waits(),
-                rest.thrown());
+                rest.thrown(), rest.traces());
     }
 }

@@ -1,4 +1,9 @@
 package idem.engine.frames;
+import idem.verifier.suspension.FrameHeader;
+import idem.verifier.suspension.ResumeCopy;
+import idem.verifier.outcome.Backtraces;
+import java.util.List;
+import java.util.ArrayList;
 
 import idem.verifier.runtime.Exceptions;
 import java.util.Arrays;
@@ -11,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Two stacks, with the innermost frame on top of both. One frame, from the top down:
- *   words       line &lt;&lt; 32 | site, then each primitive as raw bits
+ *   words       a {@link FrameHeader}, then each primitive as raw bits
  *   references  the method's name, then each reference
  * </pre>
  */
@@ -33,7 +38,24 @@ public final class Continuation {
     /** {@return where the innermost frame stopped, such as {@code Book.java:12}, or the empty string} */
     public String location() {
         String method = (String) Objects.requireNonNull(references[referenceCount - 1]);
-        return Exceptions.location(ResumePoints.sourceFile(method), (int) (words[wordCount - 1] >> 32));
+        return Exceptions.location(ResumePoints.sourceFile(method), FrameHeader.line(words[wordCount - 1]));
+    }
+
+    /** Lists {@code resumed}, whose frame has just been taken off, and then the innermost of these frames. */
+    List<StackTraceElement> stackBeneath(String resumed) {
+        List<StackTraceElement> stack = new ArrayList<>(List.of(element(resumed, 0)));
+        for (int word = wordCount - 1, reference = referenceCount - 1; word >= 0 && stack.size() <= Backtraces.MOST_FRAMES; ) {
+            long header = words[word];
+            stack.add(element((String) Objects.requireNonNull(references[reference]), FrameHeader.line(header)));
+            word -= 1 + FrameHeader.primitives(header);
+            reference -= 1 + FrameHeader.references(header);
+        }
+        return stack;
+    }
+
+    private static StackTraceElement element(String method, int line) {
+        String[] parts = ResumeCopy.parts(method);
+        return new StackTraceElement(parts[0], parts[1], parts[2], line);
     }
 
     /** {@return about how much of a stack these frames would fill} */

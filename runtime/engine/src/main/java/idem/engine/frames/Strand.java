@@ -1,4 +1,6 @@
 package idem.engine.frames;
+import idem.verifier.suspension.FrameHeader;
+import idem.verifier.outcome.Backtraces;
 
 import idem.verifier.program.Stacks;
 import idem.verifier.runtime.MachineFailures;
@@ -151,12 +153,14 @@ public final class Strand {
     public @Nullable Object resume(Continuation continuation, ResumePoints program) {
         outer = continuation;
         while (!continuation.isEmpty()) {
-            var copy = program.find((String) Objects.requireNonNull(continuation.popReference()));
-            int site = (int) continuation.popWord();
+            String method = (String) Objects.requireNonNull(continuation.popReference());
+            var copy = program.find(method);
+            int site = FrameHeader.site(continuation.popWord());
             try {
                 calleeResult = (Object) copy.invokeExact(this, site);
             } catch (Throwable thrown) {
                 requireProgramsOwn(thrown);
+                Backtraces.addCallers(thrown, () -> continuation.stackBeneath(method));
                 calleeFailure = thrown;
             }
             if (suspending) {
@@ -215,9 +219,9 @@ public final class Strand {
         inDoubt = true;
     }
 
-    public void beginFrame(String method, int line, int site) {
+    public void beginFrame(String method, long header) {
         saved.pushReference(method);
-        saved.pushWord((long) line << 32 | site);
+        saved.pushWord(header);
     }
 
     public void saveWord(long word) {

@@ -62,6 +62,11 @@ public final class LoadedProgram implements Naming {
         return packs.subList(firstPack[shard], lastPack[shard] + 1);
     }
 
+    /** Returns the empty string for a child or the wiring. */
+    public String wiredName(long id) {
+        return isWired(id) ? nameOf(id) : "";
+    }
+
     @Override
     public boolean isWired(long id) {
         return id >= 0 && id < names.size();

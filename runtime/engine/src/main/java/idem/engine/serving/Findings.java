@@ -44,7 +44,7 @@ public final class Findings {
         return new Report.Ended(
                 shard,
                 ids,
-                new Outcome(histories, children, population.requestsByMethod(), failures, waits, population.thrown));
+                new Outcome(histories, children, population.requestsByMethod(), failures, waits, population.thrown, population.traces));
     }
 
     static @Nullable Wait waitOf(ActiveObject object, LoadedProgram program) {

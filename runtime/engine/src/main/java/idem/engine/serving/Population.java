@@ -1,4 +1,6 @@
 package idem.engine.serving;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Traces;
 
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +55,7 @@ public final class Population implements Post.Nursery {
 
     Children retired = Children.NONE;
     Thrown thrown = Thrown.NONE;
+    Traces traces = Traces.NONE;
     private final ChildMemory childMemory;
 
     public Population(
@@ -94,11 +97,11 @@ public final class Population implements Post.Nursery {
     }
 
     /** Notes that a task has ended with this reply, which is a failure. */
-    public void taskThrew(FutureName task, int[] reply) {
+    public void taskThrew(int[] reply, Trace trace) {
         String exception = requireNonNull(
                 program.values().readFailure(new PlainReader(reply, 0)).getMessage());
-        String caller = program.isWired(task.caller()) ? program.nameOf(task.caller()) : "";
-        thrown = thrown.plus(Thrown.byTask(task.caller(), caller, task.number(), exception));
+        thrown = thrown.plus(Thrown.byTask(trace.site(), exception));
+        traces = traces.plus(Traces.ofFailedFuture(trace));
     }
 
     public boolean isAlive(long id) {

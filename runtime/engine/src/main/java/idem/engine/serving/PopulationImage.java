@@ -1,4 +1,5 @@
 package idem.engine.serving;
+import idem.verifier.outcome.Traces;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +20,7 @@ import java.util.Set;
 public final class PopulationImage {
     private static final Suspended.Reason[] REASONS = Suspended.Reason.values();
     private static final RecordCodec<Thrown> THROWN = RecordCodec.of(Thrown.class);
+    private static final RecordCodec<Traces> TRACES = RecordCodec.of(Traces.class);
 
     private PopulationImage() {}
 
@@ -27,6 +29,7 @@ public final class PopulationImage {
         out.writeLong(population.retired.served());
         out.writeLong(population.retired.digest());
         out.writeBytes(THROWN.encode(population.thrown));
+ out.writeBytes(TRACES.encode(population.traces));
         Map<String, Long> counts = population.requestsByMethod();
         out.writeInt(counts.size());
         counts.forEach((method, count) -> {
@@ -48,6 +51,7 @@ public final class PopulationImage {
     public static void read(Population population, Services services, ImageReader in) {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
         population.thrown = THROWN.decode(in.readBytes());
+population.traces = TRACES.decode(in.readBytes());
         for (int left = in.readInt(); left > 0; left--) {
             population.servedEarlier.put(in.readString(), in.readLong());
         }
@@ -119,7 +123,8 @@ public final class PopulationImage {
         List<Suspended> stack = ObjectHeap.stack(object);
         out.writeGraph(ObjectHeap.root(object, stack), externals, object.tracker);
         for (Suspended request : stack) {
-            out.writeInt(request.method());
+out.writeLong(request.number());
+ out.writeInt(request.method());
             out.writeLong(request.sender());
             out.writeLong(request.future());
             out.writeInt(request.reason().ordinal());
@@ -133,6 +138,7 @@ public final class PopulationImage {
         for (int depth = 0; depth < ObjectHeap.depth(root); depth++) {
             object.suspended = new Suspended(
                     ObjectHeap.frames(root, depth),
+ in.readLong(),
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),

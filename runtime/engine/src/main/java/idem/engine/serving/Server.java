@@ -1,4 +1,8 @@
 package idem.engine.serving;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Traces;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 
 import static java.util.Objects.requireNonNull;
 
@@ -179,7 +183,7 @@ public final class Server {
         try {
             inbox = Policies.next(object, post);
         } catch (Throwable thrown) {
-            halt(object, "nextSender", thrown);
+            halt(object, betweenRequests(object, "nextSender"), thrown);
             return false;
         }
         if (object.spool != null) {
@@ -219,7 +223,7 @@ public final class Server {
         Throwable failure = runs.serve(object, inbox, mostRequests, strand);
         steps += runs.served - 1;
         if (failure != null || strand.suspending()) {
-            conclude(object, runs.method(), runs.lastSender, -1, null, failure);
+            conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
         }
     }
 
@@ -242,7 +246,7 @@ public final class Server {
         }
         inbox.finish();
         if (future >= 0 || failure != null || strand.suspending()) {
-            conclude(object, method, inbox.sender(), future, result, failure);
+            conclude(object, object.served, method, inbox.sender(), future, result, failure);
         }
     }
 
@@ -274,7 +278,7 @@ public final class Server {
             failure = thrown;
         }
         services.shortcut = null;
-        conclude(object, request.method(), request.sender(), request.future(), result, failure);
+        conclude(object, request.number(), request.method(), request.sender(), request.future(), result, failure);
         if (object.state == null) {
             object.suspended = null;
         } else if (onTop != null) {
@@ -307,6 +311,7 @@ public final class Server {
     /** Deals with whichever way a request has stopped running. */
     private void conclude(
             ActiveObject object,
+            long number,
             int method,
             long sender,
             long future,
@@ -318,6 +323,7 @@ public final class Server {
         if (strand.suspending()) {
             object.suspended = new Suspended(
                     strand.takeContinuation(),
+ number,
                     method,
                     sender,
                     future,
@@ -328,42 +334,56 @@ public final class Server {
             if (roundTrip != null) {
                 roundTrip.replace(object);
             }
-        } else if (future >= 0) {
-            WordList reply =
-                    failure == null ? encodeResult(object, method, result) : encodeFailure(object, method, failure);
-            if (reply != null) {
-                object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, reply.size());
-                post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+            return;
+        }
+        Throwable thrown = failure != null || future < 0 ? failure : reply(object, sender, future, result);
+        if (thrown != null) {
+            ThrowSite site = siteOf(object, number, method, sender);
+            if (future < 0 || Unavailable.is(thrown)) {
+                halt(object, site, thrown);
+            } else {
+                fail(object, sender, future, site, thrown);
             }
-        } else if (failure != null) {
-            halt(object, requireNonNull(object.protocol).methodName(method), failure);
         }
     }
 
-    private @Nullable WordList encodeResult(ActiveObject object, int method, @Nullable Object future) {
+    /** Returns what was thrown, if the result can't be sent. */
+    private @Nullable Throwable reply(ActiveObject object, long sender, long future, @Nullable Object result) {
+        WordList words;
         try {
-            if (future == null) {
+            if (result == null) {
                 throw Misuse.nullFuture();
             }
-            return services.encode(future);
+            words = services.encode(result);
         } catch (Throwable thrown) {
-            return encodeFailure(object, method, thrown);
+            return thrown;
         }
+        send(object, sender, future, words, words.size());
+        return null;
     }
 
-    /** Returns null if the object has halted instead. */
-    private @Nullable WordList encodeFailure(ActiveObject object, int method, Throwable thrown) {
-        String during = requireNonNull(object.protocol).methodName(method);
-        if (Unavailable.is(thrown)) {
-            halt(object, during, thrown);
-            return null;
-        }
+    private void fail(ActiveObject object, long sender, long future, ThrowSite site, Throwable thrown) {
         RequestFailedException failure = describe(thrown);
+        Trace trace = Trace.of(site, thrown, failure);
         population.thrown = population.thrown.plus(
-                Thrown.byRequest(object.id, object.name, during, requireNonNull(failure.getMessage()), locate(thrown)));
+                Thrown.byRequest(site, requireNonNull(failure.getMessage()), locate(thrown)));
+        population.traces = population.traces.plus(Traces.ofFailedFuture(trace));
         var words = new WordList();
-        population.program().values().writeFailure(failure.type(), failure.detail(), words);
-        return words;
+        send(object, sender, future, words, population.program().values().writeFailure(failure, Route.of(trace), words));
+    }
+
+    private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
+        object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
+        post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+    }
+
+    private ThrowSite siteOf(ActiveObject object, long number, int method, long sender) {
+        String name = requireNonNull(object.protocol).methodName(method);
+        return ThrowSite.ofRequest(object.id, object.name, number, name, sender, population.program().wiredName(sender));
+    }
+
+    private static ThrowSite betweenRequests(ActiveObject object, String during) {
+        return ThrowSite.betweenRequests(object.id, object.name, object.served, during);
     }
 
     @SuppressWarnings("unchecked") // The compiler matched the argument to the constructor at the call of spawn.
@@ -388,13 +408,14 @@ public final class Server {
         inbox.finish();
         steps++;
         if (failure != null) {
-            halt(child, "constructor", failure);
+            halt(child, betweenRequests(child, "constructor"), failure);
         }
     }
 
-    private void halt(ActiveObject object, String during, Throwable thrown) {
-        String exception = requireNonNull(describe(thrown).getMessage());
-        object.failure = new Failure(object.id, object.name, during, exception, locate(thrown));
+    private void halt(ActiveObject object, ThrowSite site, Throwable thrown) {
+        RequestFailedException summary = describe(thrown);
+        object.failure = new Failure(object.id, object.name, site.during(), requireNonNull(summary.getMessage()), locate(thrown));
+ population.traces = population.traces.plus(Traces.ofHalt(Trace.of(site, thrown, summary)));
         object.state = null;
         object.suspended = null;
         object.heldBy = null;

@@ -6,12 +6,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that is being served but is not running.
  *
+ * @param number its place in the object's history
  * @param future the number of its future, or -1 if it is one-way
  * @param awaitedSender for {@link Reason#SERVE}
  * @param outer the request whose {@code serve} took this one
  */
 record Suspended(
         Continuation frames,
+        long number,
         int method,
         long sender,
         long future,
@@ -29,10 +31,10 @@ record Suspended(
     }
 
     Suspended served() {
-        return new Suspended(frames, method, sender, future, Reason.SERVED, awaitedSender, outer);
+        return new Suspended(frames, number, method, sender, future, Reason.SERVED, awaitedSender, outer);
     }
 
     Suspended with(Continuation otherFrames, @Nullable Suspended otherOuter) {
-        return new Suspended(otherFrames, method, sender, future, reason, awaitedSender, otherOuter);
+        return new Suspended(otherFrames, number, method, sender, future, reason, awaitedSender, otherOuter);
     }
 }

@@ -48,7 +48,7 @@ public final class Borrowing extends TaskSource {
             tasks.clear();
         } else {
             resultWords += reply.length;
-            results.add(new TaskLoan.Result(task.name, reply));
+            results.add(new TaskLoan.Result(task.name, reply, task.trace));
         }
     }
 }

@@ -1,4 +1,5 @@
 package idem.engine.tasks;
+import idem.verifier.outcome.Trace;
 
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
@@ -21,6 +22,9 @@ class Task extends TaskActivity implements Comparable<Task> {
     /** Null unless it has been entered, and has not finished. */
     @Nullable
     Continuation frames;
+
+    /** Set when it throws, until its shard has taken note. */
+    @Nullable Trace trace;
 
     boolean awaited;
     boolean finished;

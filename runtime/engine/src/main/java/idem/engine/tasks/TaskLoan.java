@@ -1,4 +1,6 @@
 package idem.engine.tasks;
+import idem.verifier.outcome.Trace;
+import org.jspecify.annotations.Nullable;
 
 import idem.engine.futures.FutureName;
 import idem.engine.wire.PacketKind;
@@ -26,5 +28,5 @@ public sealed interface TaskLoan {
 
     record Call(FutureName name, String function, int[] argument) {}
 
-    record Result(FutureName name, int[] reply) {}
+    record Result(FutureName name, int[] reply, @Nullable Trace trace) {}
 }

@@ -1,4 +1,5 @@
 package idem.engine.tasks;
+import idem.verifier.outcome.Trace;
 
 import static java.util.Objects.requireNonNull;
 
@@ -54,7 +55,7 @@ public final class TaskQueue extends TaskSource {
     private final FutureTable futures;
     private final long limitBytes;
     private final long patienceNs;
-    private final BiConsumer<FutureName, int[]> failures;
+    private final BiConsumer<int[], Trace> failures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
     private final TreeSet<OwnTask> background = new TreeSet<>();
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
@@ -72,8 +73,8 @@ public final class TaskQueue extends TaskSource {
     /** Those of the results of awaited tasks, since the last commit. */
     private long resultWords;
 
-    /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply. */
-    public TaskQueue(FutureTable futures, BiConsumer<FutureName, int[]> failures, long queueBytes, long sliceNs) {
+    /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply and trace. */
+    public TaskQueue(FutureTable futures, BiConsumer<int[], Trace> failures, long queueBytes, long sliceNs) {
         this.futures = futures;
         limitBytes = BYTES_PER_QUEUE_BYTE * queueBytes;
         patienceNs = PATIENCE_SLICES * Math.max(1, sliceNs);
@@ -177,7 +178,8 @@ public final class TaskQueue extends TaskSource {
         for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
             if (task != null) {
-                conclude(task, result.reply());
+task.trace = result.trace();
+ conclude(task, result.reply());
             }
         }
     }
@@ -274,7 +276,8 @@ public final class TaskQueue extends TaskSource {
         if (reply[0] == Values.FAILURE) {
             // No checkpoint that has counted it may hold it as not begun.
             task.recipe = null;
-            failures.accept(task.name, reply);
+            failures.accept(reply, requireNonNull(task.trace));
+ task.trace = null;
         }
         finish(task, reply);
     }

@@ -1,4 +1,7 @@
 package idem.engine.tasks;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
@@ -149,7 +152,7 @@ public final class TaskRunner implements Dispatcher {
             failure = thrown;
         }
         if (!strand.suspending()) {
-            return reply(result, failure);
+            return reply(task, result, failure);
         }
         task.frames = strand.takeContinuation();
         if (roundTrips) {
@@ -169,11 +172,11 @@ public final class TaskRunner implements Dispatcher {
         }
     }
 
-    private int[] reply(@Nullable Object result, @Nullable Throwable failure) {
+    private int[] reply(Task task, @Nullable Object result, @Nullable Throwable failure) {
         WordList words;
         strand.pin();
         try {
-            words = failure == null ? encodeResult(result) : encodeFailure(failure);
+            words = failure == null ? encodeResult(task, result) : encodeFailure(task, failure);
         } finally {
             strand.unpin();
         }
@@ -181,20 +184,22 @@ public final class TaskRunner implements Dispatcher {
     }
 
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.
-    private WordList encodeResult(@Nullable Object result) {
+    private WordList encodeResult(Task task, @Nullable Object result) {
         var words = new WordList();
         try {
             program.values().write(Future.of(result), words);
             return words;
         } catch (Throwable thrown) {
-            return encodeFailure(thrown);
+            return encodeFailure(task, thrown);
         }
     }
 
-    private WordList encodeFailure(Throwable thrown) {
+    private WordList encodeFailure(Task task, Throwable thrown) {
         RequestFailedException failure = Exceptions.summary(thrown);
         var words = new WordList();
-        program.values().writeFailure(failure.type(), failure.detail(), words);
+        long caller = task.name.caller();
+        task.trace = Trace.of(ThrowSite.ofTask(caller, program.wiredName(caller), task.name.number()), thrown, failure);
+        var _ = program.values().writeFailure(failure, Route.of(task.trace), words);
         return words;
     }
 }

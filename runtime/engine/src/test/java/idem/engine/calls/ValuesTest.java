@@ -1,4 +1,5 @@
 package idem.engine.calls;
+import idem.api.RequestFailedException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -169,10 +170,11 @@ class ValuesTest {
 
     @Test
     void aFailureComesBack() {
-        Tape tape = new Tape(0);
-        values().writeFailure("a.Type", "why", tape);
-        assertThat(tape.written()).startsWith(21, 6);
-        assertThat(values().readFailure(tape.reader())).hasMessage("a.Type: why");
+        var words = new WordList();
+        int wordsInHistory = values().writeFailure(new RequestFailedException("a.Type", "why"), new String[0], words);
+        assertThat(words.array()).startsWith(21, 6);
+        assertThat(wordsInHistory).isEqualTo(8);
+        assertThat(values().readFailure(new PlainReader(words.array(), 0))).hasMessage("a.Type: why");
     }
 
     @Test

@@ -1,4 +1,5 @@
 package idem.verifier.outcome;
+import java.util.Objects;
 
 import idem.verifier.stored.Tag;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  *     after ten thousand a last one stands for the rest.
  * @param waits in the same order, and cut short in the same way
  * @param requestsByMethod how many requests were served, by {@code Interface.method}; none is zero
+ * @param traces for reports only; an earlier build's outcome has none
  */
 public record Outcome(
         @Tag(1) List<History> histories,
@@ -28,7 +30,8 @@ public record Outcome(
         @Tag(3) Map<String, Long> requestsByMethod,
         @Tag(4) List<Failure> failures,
         @Tag(5) List<Wait> waits,
-        @Tag(6) Thrown thrown) {
+        @Tag(6) Thrown thrown,
+ @Tag(7) Traces traces) {
     private static final int MOST_MESSAGES = 1_000;
     private static final int MOST_LISTED = 10_000;
 
@@ -39,10 +42,11 @@ public record Outcome(
             Map<String, Long> requestsByMethod,
             List<Failure> failures,
             List<Wait> waits) {
-        this(histories, children, requestsByMethod, failures, waits, Thrown.NONE);
+        this(histories, children, requestsByMethod, failures, waits, Thrown.NONE, Traces.NONE);
     }
 
     public Outcome {
+        traces = Objects.requireNonNullElse(traces, Traces.NONE);
         requestsByMethod = new TreeMap<>(requestsByMethod);
         List<Failure> sorted = firstOf(failures, Failure::id, Failure::ofRest);
         failures = Stream.concat(
@@ -76,6 +80,14 @@ public record Outcome(
     public List<String> report() {
         return Stream.concat(
                         failures.stream().map(Failure::describe), waits.stream().map(Wait::describe))
+                .toList();
+    }
+
+    /** Lists the same, with each failure's request, stack and causes if those were kept. */
+    public List<String> reportWithTraces() {
+        return Stream.concat(
+                        failures.stream().flatMap(failure -> Stream.concat(Stream.of(failure.describe()), traces.ofHalted(failure.id()).stream())),
+                        waits.stream().map(Wait::describe))
                 .toList();
     }
 

@@ -22,14 +22,12 @@ public record Thrown(
     private static final int MOST_CHARS = 1000;
 
     /** Describes one request, in the words of a {@link Failure}. */
-    public static Thrown byRequest(long id, String object, String method, String exception, String location) {
-        return new Thrown(1, new Failure(id, object, method, shorten(exception), location), -1);
+    public static Thrown byRequest(ThrowSite site, String exception, String location) {
+        return new Thrown(1, new Failure(site.id(), site.object(), site.during(), shorten(exception), location), -1);
     }
 
-    /** Describes one task. It may have run on another node, and outlived its caller, so only a wired one is named. */
-    public static Thrown byTask(long caller, String wiredName, long number, String exception) {
-        String object = ObjectIds.isChild(caller) ? "a child" : wiredName;
-        return new Thrown(1, new Failure(caller, object, "a task", shorten(exception), ""), number);
+    public static Thrown byTask(ThrowSite site, String exception) {
+        return new Thrown(1, new Failure(site.id(), site.object(), site.during(), shorten(exception), ""), site.request());
     }
 
     /** Adds others. The requests of any one object must be added in the order in which they threw. */

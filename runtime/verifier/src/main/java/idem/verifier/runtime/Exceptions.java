@@ -1,4 +1,7 @@
 package idem.verifier.runtime;
+import idem.verifier.ProgramLoader;
+import idem.verifier.heap.Layout;
+import idem.verifier.heap.RawFields;
 
 import idem.api.RequestFailedException;
 import java.util.List;
@@ -57,17 +60,28 @@ public final class Exceptions {
      * out, since on a node the outer frames may be suspended, and so not on the stack.
      */
     public static String location(Throwable thrown) {
-        String ownLoader = Exceptions.class.getClassLoader().getName();
         for (StackTraceElement frame : traceOf(thrown)) {
-            if (Objects.equals(frame.getClassLoaderName(), ownLoader)) {
-                if (frame.getMethodName().equals(SERVES_ON_TOP)) {
-                    break;
-                }
-            } else if (frame.getModuleName() == null && frame.getFileName() != null && frame.getLineNumber() > 0) {
+            if (servesOnTop(frame)) {
+                break;
+            } else if (!isIdems(frame) && frame.getModuleName() == null && frame.getFileName() != null && frame.getLineNumber() > 0) {
                 return location(frame.getFileName(), frame.getLineNumber());
             }
         }
         return "";
+    }
+
+    /** {@return whether the frames beyond this one belong to another request} */
+    public static boolean servesOnTop(StackTraceElement frame) {
+        return frame.getMethodName().equals(SERVES_ON_TOP) && isIdems(frame);
+    }
+
+    /** {@return an exception's class and message} If the program words the message, it is the constructor's instead. */
+    public static String describePassively(Throwable thrown) {
+        Throwable settled = Objects.requireNonNullElse(replacement(thrown), thrown);
+        Object message = settled.getClass().getClassLoader() instanceof ProgramLoader
+                ? RawFields.getReference(settled, Layout.of(Throwable.class).offsetOf("detailMessage"))
+                : settled.getMessage();
+        return Identities.classOf(thrown).getName() + (message == null || message.equals("") ? "" : ": " + message);
     }
 
     /** {@return a line of program code as reports give it, or the empty string if it is unknown} */
@@ -95,6 +109,10 @@ public final class Exceptions {
         }
         MachineFailures.rethrowAnyIn(thrown);
         return settle(thrown);
+    }
+
+    private static boolean isIdems(StackTraceElement frame) {
+        return Objects.equals(frame.getClassLoaderName(), Exceptions.class.getClassLoader().getName());
     }
 
     /** A program's exception may override this as well. */

@@ -55,9 +55,8 @@ final class FrameCode {
         var header = new InsnList();
         header.add(new InsnNode(Opcodes.DUP));
         header.add(new LdcInsnNode(resumePoint));
-        header.add(new LdcInsnNode(site.line()));
-        header.add(new LdcInsnNode(site.number()));
-        header.add(Instructions.onStrand("beginFrame", "(Ljava/lang/String;II)V"));
+        header.add(new LdcInsnNode(headerOf(site)));
+        header.add(Instructions.onStrand("beginFrame", "(Ljava/lang/String;J)V"));
         addSaver(header, operands, locals.subList(0, taken));
         for (; taken < locals.size(); taken += MAX_ARGUMENTS) {
             addSaver(new InsnList(), List.of(), locals.subList(taken, Math.min(taken + MAX_ARGUMENTS, locals.size())));
@@ -94,6 +93,14 @@ final class FrameCode {
             code.add(new VarInsnNode(local.kind().getOpcode(Opcodes.ISTORE), local.slot()));
         }
         return code;
+    }
+
+    private static long headerOf(Site site) {
+        List<Value> saved = Stream.concat(site.stack().stream(), site.locals().stream())
+                .filter(value -> !value.isNull())
+                .toList();
+        int references = (int) saved.stream().filter(value -> value.kind().getSort() == Type.OBJECT).count();
+        return FrameHeader.of(references, saved.size() - references, site.line(), site.number());
     }
 
     private static void load(InsnList code, Value value, int strandSlot, Hierarchy hierarchy) {

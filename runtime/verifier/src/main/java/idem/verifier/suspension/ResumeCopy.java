@@ -15,6 +15,15 @@ public final class ResumeCopy {
         return name.split(";", 3);
     }
 
+    public static boolean isOne(String method) {
+        return method.endsWith(SUFFIX);
+    }
+
+    /** {@return the name of the method that {@code method} is a copy of, or its own} */
+    public static String originalOf(String method) {
+        return isOne(method) ? method.substring(0, method.lastIndexOf('$')) : method;
+    }
+
     /** Joins the parts with a semicolon, which no class or method name contains. */
     static String name(String internalClassName, String copy, String sourceFile) {
         return internalClassName.replace('/', '.') + ';' + copy + ';' + sourceFile;

@@ -1,4 +1,6 @@
 package idem.cli.report;
+import java.util.ArrayList;
+import idem.verifier.outcome.Traces;
 
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Outcome;
@@ -16,8 +18,18 @@ public record Ending(Outcome outcome) {
     public String text() {
         String totals = "objects: " + Units.count(outcome.objects()) + ", requests: " + Units.count(outcome.requests())
                 + ", receipt: " + outcome.receipt();
-        Stream<String> remarks = Stream.concat(troubles().stream(), outcome.thrown().describe().stream());
-        return Stream.concat(remarks.map(remark -> "! " + remark), Stream.of(totals))
+        List<String> troubles = troubles();
+        List<String> lines = new ArrayList<>();
+        for (int i = 0; i < troubles.size(); i++) {
+            lines.add("! " + troubles.get(i));
+            if (i < Math.min(MOST_OF_A_KIND, outcome.failures().size())) {
+                lines.addAll(outcome.traces().ofHalted(outcome.failures().get(i).id()));
+            }
+        }
+        outcome.thrown().describe().ifPresent(warning -> lines.add("! " + warning));
+        lines.addAll(unexplainedThrow(outcome));
+        lines.add(totals);
+        return lines.stream()
                 .map(line -> System.lineSeparator() + "  " + Table.printable(line))
                 .collect(Collectors.joining());
     }
@@ -43,8 +55,30 @@ public record Ending(Outcome outcome) {
                         .put("objects", outcome.objects())
                         .put("requests", outcome.requests())
                         .put("receipt", outcome.receipt())
-                        .put("troubles", troubles()),
+                        .put("troubles", troubles())
+.put("traces", traces(outcome)),
                 outcome.thrown());
+    }
+
+    /** Describes the earliest exception that failed a future, unless a halt's trace already follows one. */
+    public static List<String> unexplainedThrow(Outcome outcome) {
+        Traces traces = outcome.traces();
+        boolean isExplained = traces.halts().stream().anyMatch(halt -> !halt.via().isEmpty());
+        return isExplained || traces.thrown().isEmpty() ? List.of() : traces.describe(traces.thrown().getFirst());
+    }
+
+    /** Lists every trace that the run kept. */
+    public static List<Json> traces(Outcome outcome) {
+        Traces traces = outcome.traces();
+        return Stream.concat(traces.halts().stream(), traces.thrown().stream())
+                .map(trace -> new Json()
+                        .put("halted", traces.halts().contains(trace))
+                        .put("object", trace.site().object())
+                        .put("request", trace.site().request())
+                        .put("method", trace.site().during())
+                        .put("sender", trace.site().sender())
+                        .put("lines", traces.describe(trace)))
+                .toList();
     }
 
     /** Adds to a command's answer what threw into futures. */
