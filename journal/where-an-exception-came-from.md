@@ -28,3 +28,7 @@ The weak case is a method that throws on purpose many times, with the same stack
 - `getMessage` and `getCause` may be the program's, and may change its state. Causes are read from `Throwable`'s fields.
 - A request that was suspended in `Idem.serve` is no longer the object's latest, so `Suspended` keeps its number.
 - The simulator does not compare traces, because of the rare cases. `SameTraceTest` does, with a snapshot at every poll and under six schedules of faults.
+
+## Cost
+A program in which 500,000 requests all throw took 9.2 and 7.9 s with `idem run --nodes 2` before, and 10.3 and 11.1 s after, alternately on eight cores of a busy
+machine. That is about 4 µs a throw. The receipt is the same. A request that does not throw does nothing more.

@@ -1,7 +1,7 @@
 package idem.api;
-import org.jspecify.annotations.Nullable;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Thrown by {@link Future#get} when the request threw. Exceptions are not values, so only the class name and message of

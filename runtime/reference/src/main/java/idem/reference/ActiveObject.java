@@ -1,7 +1,4 @@
 package idem.reference;
-import idem.verifier.outcome.Trace;
-import idem.verifier.outcome.Route;
-import idem.verifier.outcome.ThrowSite;
 
 import idem.api.Future;
 import idem.api.Merged;
@@ -14,7 +11,10 @@ import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Wait;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredActivity;
@@ -186,7 +186,8 @@ final class ActiveObject extends WiredActivity {
             reply = Encoder.value(returned);
         } catch (Throwable e) {
             Throwable thrown = e instanceof InvocationTargetException wrapper ? wrapper.getTargetException() : e;
-            ThrowSite site = ThrowSite.ofRequest(id(), name(), number, method.getName(), request.sender(), request.senderName());
+            ThrowSite site =
+                    ThrowSite.ofRequest(id(), name(), number, method.getName(), request.sender(), request.senderName());
             if (promise == null || Unavailable.is(thrown)) {
                 throw halt(site, thrown);
             }
@@ -387,7 +388,8 @@ final class ActiveObject extends WiredActivity {
     /** Never returns, so that no handler or {@code finally} block of a method further out runs. */
     private IllegalStateException halt(ThrowSite site, Throwable thrown) {
         RequestFailedException summary = Exceptions.summary(thrown);
-        failure = new Failure(id(), name(), site.during(), String.valueOf(summary.getMessage()), Exceptions.location(thrown));
+        failure = new Failure(
+                id(), name(), site.during(), String.valueOf(summary.getMessage()), Exceptions.location(thrown));
         run.halted(Trace.of(site, thrown, summary));
         mailbox.lanes().forEach(Lane::discard);
         sleep(Wait::nobody);

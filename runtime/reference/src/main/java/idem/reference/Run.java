@@ -1,12 +1,12 @@
 package idem.reference;
-import idem.verifier.outcome.Trace;
-import idem.verifier.outcome.Traces;
 
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Traces;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredObject;
@@ -87,7 +87,8 @@ final class Run {
                 requestTypes.servedByName(),
                 all.stream().flatMap(object -> object.failure().stream()).toList(),
                 all.stream().flatMap(object -> object.unfinished().stream()).toList(),
-                Objects.requireNonNull(thrown.get()), Objects.requireNonNull(traces.get()));
+                Objects.requireNonNull(thrown.get()),
+                Objects.requireNonNull(traces.get()));
     }
 
     void threw(Thrown one, Trace trace) {

@@ -1,13 +1,13 @@
 package idem.reference;
-import idem.verifier.outcome.Trace;
-import idem.verifier.outcome.Route;
-import idem.verifier.outcome.ThrowSite;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
 import idem.api.spi.TaskActivity;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Trace;
 import idem.verifier.runtime.Exceptions;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

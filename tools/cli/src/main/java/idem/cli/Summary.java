@@ -38,7 +38,7 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
                                 .put("recoveries", recoveries)
                                 .put("receipt", outcome.receipt())
                                 .put("report", outcome.report())
-.put("traces", Ending.traces(outcome)),
+                                .put("traces", Ending.traces(outcome)),
                         outcome.thrown()));
         return outcome.succeeded() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }

@@ -1,5 +1,4 @@
 package idem.testkit.simulation;
-import idem.engine.shard.Tuning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
 import idem.api.Wiring;
+import idem.engine.shard.Tuning;
 import idem.verifier.outcome.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +20,7 @@ import org.junit.jupiter.api.Test;
 class SameTraceTest {
     @Test
     void aThrowIsFollowedAcrossFuturesWithItsWholeStackAndCause() {
-        assertThat(reportOfBoth(Years.class))
-                .isEqualTo("""
+        assertThat(reportOfBoth(Years.class)).isEqualTo("""
                         portfolio halted in run at L: java.lang.IllegalStateException: no rate in year 31
                           in portfolio, request 1: run from the wiring
                             idem.api.RequestFailedException: java.lang.IllegalStateException: no rate in year 31
@@ -59,7 +58,9 @@ class SameTraceTest {
     @Test
     void aRequestThatWasSuspendedUnderOthersKeepsItsNumber() {
         assertThat(reportOfBoth(Nested.class))
-                .contains("in desk, request 1: run from the wiring", "at Nested$Desk.finish(L)\n      at Nested$Desk.run(L)");
+                .contains(
+                        "in desk, request 1: run from the wiring",
+                        "at Nested$Desk.finish(L)\n      at Nested$Desk.run(L)");
     }
 
     @Test
@@ -78,7 +79,14 @@ class SameTraceTest {
         Subject subject = Workload.sized(Nosy.class).subject();
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
         assertThat(subject.results().get("asked.txt")).asString().isEqualTo("0");
-        assertThat(subject.outcome().traces().thrown().getFirst().sections().getLast().heading()).endsWith("Curious: given");
+        assertThat(subject.outcome()
+                        .traces()
+                        .thrown()
+                        .getFirst()
+                        .sections()
+                        .getLast()
+                        .heading())
+                .endsWith("Curious: given");
     }
 
     private static String reportOfBoth(Class<? extends Program> program) {
@@ -97,7 +105,9 @@ class SameTraceTest {
         }
         for (Simulation simulation : simulations) {
             assertThat(simulation.finish().violations()).isEmpty();
-            assertThat(simulation.outcome()).extracting(Outcome::traces).isEqualTo(subject.outcome().traces());
+            assertThat(simulation.outcome())
+                    .extracting(Outcome::traces)
+                    .isEqualTo(subject.outcome().traces());
         }
         return subject.outcome();
     }
@@ -115,7 +125,10 @@ class SameTraceTest {
         public void wire(Wiring wiring) {
             Loss table = wiring.create("table", Loss.class, Future::of);
             Loss curve = wiring.create("curve", Loss.class, year -> Future.of(price(table, year)));
-            Loss contract = wiring.create("contract", Loss.class, year -> Future.of(2 * curve.loss(year).get()));
+            Loss contract = wiring.create(
+                    "contract",
+                    Loss.class,
+                    year -> Future.of(2 * curve.loss(year).get()));
             wiring.create("portfolio", Runner.class, () -> total(contract)).run();
         }
 
@@ -130,7 +143,8 @@ class SameTraceTest {
             try {
                 return rate(table, year, 2, 0.5, "n/a");
             } catch (NumberFormatException e) {
-                throw new IllegalStateException("no rate in year " + table.loss(year).get(), e);
+                throw new IllegalStateException(
+                        "no rate in year " + table.loss(year).get(), e);
             }
         }
 
@@ -219,7 +233,8 @@ class SameTraceTest {
             wiring.create("portfolio", Runner.class, () -> {
                         for (int year = 1; year < 40; year++) {
                             var _ = curve.loss(year);
-                            Idem.spawn(Runner.class, (Integer y) -> () -> refuse(y), year).run();
+                            Idem.spawn(Runner.class, (Integer y) -> () -> refuse(y), year)
+                                    .run();
                         }
                         curve.loss(40).get();
                     })

@@ -1,7 +1,4 @@
 package idem.engine.calls;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import idem.verifier.outcome.Route;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
@@ -9,6 +6,7 @@ import idem.api.Sender;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.outcome.Route;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
@@ -17,6 +15,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

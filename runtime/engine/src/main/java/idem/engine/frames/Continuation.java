@@ -1,12 +1,12 @@
 package idem.engine.frames;
+
+import idem.verifier.outcome.Backtraces;
+import idem.verifier.runtime.Exceptions;
 import idem.verifier.suspension.FrameHeader;
 import idem.verifier.suspension.ResumeCopy;
-import idem.verifier.outcome.Backtraces;
-import java.util.List;
 import java.util.ArrayList;
-
-import idem.verifier.runtime.Exceptions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,8 @@ public final class Continuation {
     /** Lists {@code resumed}, whose frame has just been taken off, and then the innermost of these frames. */
     List<StackTraceElement> stackBeneath(String resumed) {
         List<StackTraceElement> stack = new ArrayList<>(List.of(element(resumed, 0)));
-        for (int word = wordCount - 1, reference = referenceCount - 1; word >= 0 && stack.size() <= Backtraces.MOST_FRAMES; ) {
+        for (int word = wordCount - 1, reference = referenceCount - 1;
+                word >= 0 && stack.size() <= Backtraces.MOST_FRAMES; ) {
             long header = words[word];
             stack.add(element((String) Objects.requireNonNull(references[reference]), FrameHeader.line(header)));
             word -= 1 + FrameHeader.primitives(header);

@@ -1,9 +1,9 @@
 package idem.engine.frames;
-import idem.verifier.suspension.FrameHeader;
-import idem.verifier.outcome.Backtraces;
 
+import idem.verifier.outcome.Backtraces;
 import idem.verifier.program.Stacks;
 import idem.verifier.runtime.MachineFailures;
+import idem.verifier.suspension.FrameHeader;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,4 @@
 package idem.engine.serving;
-import idem.verifier.outcome.Trace;
-import idem.verifier.outcome.Traces;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +17,8 @@ import idem.engine.snapshot.Scale;
 import idem.engine.trace.Tracer;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,5 +1,4 @@
 package idem.engine.serving;
-import idem.verifier.outcome.Traces;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Traces;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +29,7 @@ public final class PopulationImage {
         out.writeLong(population.retired.served());
         out.writeLong(population.retired.digest());
         out.writeBytes(THROWN.encode(population.thrown));
- out.writeBytes(TRACES.encode(population.traces));
+        out.writeBytes(TRACES.encode(population.traces));
         Map<String, Long> counts = population.requestsByMethod();
         out.writeInt(counts.size());
         counts.forEach((method, count) -> {
@@ -51,7 +51,7 @@ public final class PopulationImage {
     public static void read(Population population, Services services, ImageReader in) {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
         population.thrown = THROWN.decode(in.readBytes());
-population.traces = TRACES.decode(in.readBytes());
+        population.traces = TRACES.decode(in.readBytes());
         for (int left = in.readInt(); left > 0; left--) {
             population.servedEarlier.put(in.readString(), in.readLong());
         }
@@ -123,8 +123,8 @@ population.traces = TRACES.decode(in.readBytes());
         List<Suspended> stack = ObjectHeap.stack(object);
         out.writeGraph(ObjectHeap.root(object, stack), externals, object.tracker);
         for (Suspended request : stack) {
-out.writeLong(request.number());
- out.writeInt(request.method());
+            out.writeLong(request.number());
+            out.writeInt(request.method());
             out.writeLong(request.sender());
             out.writeLong(request.future());
             out.writeInt(request.reason().ordinal());
@@ -138,7 +138,7 @@ out.writeLong(request.number());
         for (int depth = 0; depth < ObjectHeap.depth(root); depth++) {
             object.suspended = new Suspended(
                     ObjectHeap.frames(root, depth),
- in.readLong(),
+                    in.readLong(),
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),

@@ -1,8 +1,4 @@
 package idem.engine.serving;
-import idem.verifier.outcome.Trace;
-import idem.verifier.outcome.Traces;
-import idem.verifier.outcome.Route;
-import idem.verifier.outcome.ThrowSite;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,7 +16,11 @@ import idem.engine.channels.Spool;
 import idem.engine.frames.Strand;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Trace;
+import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.Unavailable;
@@ -323,7 +323,7 @@ public final class Server {
         if (strand.suspending()) {
             object.suspended = new Suspended(
                     strand.takeContinuation(),
- number,
+                    number,
                     method,
                     sender,
                     future,
@@ -365,11 +365,16 @@ public final class Server {
     private void fail(ActiveObject object, long sender, long future, ThrowSite site, Throwable thrown) {
         RequestFailedException failure = describe(thrown);
         Trace trace = Trace.of(site, thrown, failure);
-        population.thrown = population.thrown.plus(
-                Thrown.byRequest(site, requireNonNull(failure.getMessage()), locate(thrown)));
+        population.thrown =
+                population.thrown.plus(Thrown.byRequest(site, requireNonNull(failure.getMessage()), locate(thrown)));
         population.traces = population.traces.plus(Traces.ofFailedFuture(trace));
         var words = new WordList();
-        send(object, sender, future, words, population.program().values().writeFailure(failure, Route.of(trace), words));
+        send(
+                object,
+                sender,
+                future,
+                words,
+                population.program().values().writeFailure(failure, Route.of(trace), words));
     }
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
@@ -379,7 +384,13 @@ public final class Server {
 
     private ThrowSite siteOf(ActiveObject object, long number, int method, long sender) {
         String name = requireNonNull(object.protocol).methodName(method);
-        return ThrowSite.ofRequest(object.id, object.name, number, name, sender, population.program().wiredName(sender));
+        return ThrowSite.ofRequest(
+                object.id,
+                object.name,
+                number,
+                name,
+                sender,
+                population.program().wiredName(sender));
     }
 
     private static ThrowSite betweenRequests(ActiveObject object, String during) {
@@ -414,8 +425,9 @@ public final class Server {
 
     private void halt(ActiveObject object, ThrowSite site, Throwable thrown) {
         RequestFailedException summary = describe(thrown);
-        object.failure = new Failure(object.id, object.name, site.during(), requireNonNull(summary.getMessage()), locate(thrown));
- population.traces = population.traces.plus(Traces.ofHalt(Trace.of(site, thrown, summary)));
+        object.failure = new Failure(
+                object.id, object.name, site.during(), requireNonNull(summary.getMessage()), locate(thrown));
+        population.traces = population.traces.plus(Traces.ofHalt(Trace.of(site, thrown, summary)));
         object.state = null;
         object.suspended = null;
         object.heldBy = null;

@@ -1,9 +1,9 @@
 package idem.engine.tasks;
-import idem.verifier.outcome.Trace;
 
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
 import idem.engine.futures.FutureName;
+import idem.verifier.outcome.Trace;
 import org.jspecify.annotations.Nullable;
 
 /** One task, which is also the activity that its function runs as. */
@@ -24,7 +24,8 @@ class Task extends TaskActivity implements Comparable<Task> {
     Continuation frames;
 
     /** Set when it throws, until its shard has taken note. */
-    @Nullable Trace trace;
+    @Nullable
+    Trace trace;
 
     boolean awaited;
     boolean finished;

@@ -1,11 +1,11 @@
 package idem.engine.tasks;
-import idem.verifier.outcome.Trace;
-import org.jspecify.annotations.Nullable;
 
 import idem.engine.futures.FutureName;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.Trace;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of a shard's tasks on their way to a node that has less to do, or their results on the way back. A task's name

@@ -1,5 +1,4 @@
 package idem.engine.tasks;
-import idem.verifier.outcome.Trace;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import idem.engine.calls.Values;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.verifier.outcome.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -178,8 +178,8 @@ public final class TaskQueue extends TaskSource {
         for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
             if (task != null) {
-task.trace = result.trace();
- conclude(task, result.reply());
+                task.trace = result.trace();
+                conclude(task, result.reply());
             }
         }
     }
@@ -277,7 +277,7 @@ task.trace = result.trace();
             // No checkpoint that has counted it may hold it as not begun.
             task.recipe = null;
             failures.accept(reply, requireNonNull(task.trace));
- task.trace = null;
+            task.trace = null;
         }
         finish(task, reply);
     }

@@ -1,7 +1,4 @@
 package idem.engine.tasks;
-import idem.verifier.outcome.Trace;
-import idem.verifier.outcome.Route;
-import idem.verifier.outcome.ThrowSite;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
@@ -13,6 +10,9 @@ import idem.engine.frames.Dispatcher;
 import idem.engine.frames.Strand;
 import idem.engine.plan.LoadedProgram;
 import idem.verifier.heap.RawFields;
+import idem.verifier.outcome.Route;
+import idem.verifier.outcome.ThrowSite;
+import idem.verifier.outcome.Trace;
 import idem.verifier.runtime.Exceptions;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;

@@ -1,10 +1,10 @@
 package idem.engine.calls;
-import idem.api.RequestFailedException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.api.Future;
+import idem.api.RequestFailedException;
 import idem.api.Sender;
 import idem.api.spi.Misuse;
 import idem.verifier.program.WiredPublisher;

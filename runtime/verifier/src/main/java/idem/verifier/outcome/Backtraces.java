@@ -63,7 +63,8 @@ public final class Backtraces {
             StackTraceElement frame = stack.get(i);
             boolean isJdk = frame.getModuleName() != null && frame.getFileName() != null;
             isCalledByProgram = isJdk ? isCalledByProgram : isProgram(frame) || isApi(frame);
-            // As in plain Java, the class of a lambda is left out, unless nothing else says where a method reference is.
+            // As in plain Java, the class of a lambda is left out, unless nothing else says where a method reference
+            // is.
             if (isCalledByProgram && !(isLambda(frame) && i > 0 && isProgram(stack.get(i - 1)))) {
                 frames.add("at " + describe(frame));
             }
@@ -124,7 +125,8 @@ public final class Backtraces {
     }
 
     private static boolean isApi(StackTraceElement frame) {
-        return frame.getClassName().startsWith("idem.api.") && !frame.getClassName().startsWith("idem.api.spi.");
+        return frame.getClassName().startsWith("idem.api.")
+                && !frame.getClassName().startsWith("idem.api.spi.");
     }
 
     private static boolean isLambda(StackTraceElement frame) {

@@ -1,5 +1,4 @@
 package idem.verifier.outcome;
-import java.util.Objects;
 
 import idem.verifier.stored.Tag;
 import java.nio.ByteBuffer;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -31,7 +31,7 @@ public record Outcome(
         @Tag(4) List<Failure> failures,
         @Tag(5) List<Wait> waits,
         @Tag(6) Thrown thrown,
- @Tag(7) Traces traces) {
+        @Tag(7) Traces traces) {
     private static final int MOST_MESSAGES = 1_000;
     private static final int MOST_LISTED = 10_000;
 
@@ -86,7 +86,9 @@ public record Outcome(
     /** Lists the same, with each failure's request, stack and causes if those were kept. */
     public List<String> reportWithTraces() {
         return Stream.concat(
-                        failures.stream().flatMap(failure -> Stream.concat(Stream.of(failure.describe()), traces.ofHalted(failure.id()).stream())),
+                        failures.stream()
+                                .flatMap(failure -> Stream.concat(
+                                        Stream.of(failure.describe()), traces.ofHalted(failure.id()).stream())),
                         waits.stream().map(Wait::describe))
                 .toList();
     }

@@ -27,7 +27,11 @@ public final class Route {
         }
         return hops.stream()
                 .flatMap(hop -> Stream.of(
-                        Long.toString(hop.id()), hop.object(), Long.toString(hop.request()), hop.during(), hop.sender()))
+                        Long.toString(hop.id()),
+                        hop.object(),
+                        Long.toString(hop.request()),
+                        hop.during(),
+                        hop.sender()))
                 .toArray(String[]::new);
     }
 
@@ -43,7 +47,11 @@ public final class Route {
         if (RawFields.getReference(failure, FIELD) instanceof String[] route) {
             for (int at = 0; at < route.length; at += FIELDS) {
                 hops.add(new ThrowSite(
-                        Long.parseLong(route[at]), route[at + 1], Long.parseLong(route[at + 2]), route[at + 3], route[at + 4]));
+                        Long.parseLong(route[at]),
+                        route[at + 1],
+                        Long.parseLong(route[at + 2]),
+                        route[at + 3],
+                        route[at + 4]));
             }
         }
         return hops;

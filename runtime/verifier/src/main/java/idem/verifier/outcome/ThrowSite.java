@@ -29,7 +29,8 @@ public record ThrowSite(
     }
 
     /** Takes the sender's name only if that is a wired object, since a child's parent may be gone. */
-    public static ThrowSite ofRequest(long id, String object, long number, String method, long sender, String wiredName) {
+    public static ThrowSite ofRequest(
+            long id, String object, long number, String method, long sender, String wiredName) {
         String from = sender == ObjectIds.WIRING
                 ? "the wiring"
                 : sender == id ? "itself" : ObjectIds.isChild(sender) ? "its parent" : wiredName;

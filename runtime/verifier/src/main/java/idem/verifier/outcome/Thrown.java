@@ -1,6 +1,5 @@
 package idem.verifier.outcome;
 
-import idem.verifier.program.ObjectIds;
 import idem.verifier.stored.Tag;
 import java.util.Locale;
 import java.util.Optional;
@@ -27,7 +26,8 @@ public record Thrown(
     }
 
     public static Thrown byTask(ThrowSite site, String exception) {
-        return new Thrown(1, new Failure(site.id(), site.object(), site.during(), shorten(exception), ""), site.request());
+        return new Thrown(
+                1, new Failure(site.id(), site.object(), site.during(), shorten(exception), ""), site.request());
     }
 
     /** Adds others. The requests of any one object must be added in the order in which they threw. */

@@ -67,7 +67,8 @@ public record Trace(
 
     private static List<String> withoutTailOf(List<String> enclosing, List<String> frames, int most) {
         int own = frames.size();
-        for (int other = enclosing.size(); own > 1 && other > 0 && frames.get(own - 1).equals(enclosing.get(--other)); ) {
+        for (int other = enclosing.size();
+                own > 1 && other > 0 && frames.get(own - 1).equals(enclosing.get(--other)); ) {
             own--;
         }
         List<String> shown = new ArrayList<>(frames.subList(0, Math.min(own, most)));

@@ -37,7 +37,9 @@ public record Traces(@Tag(1) List<Trace> halts, @Tag(2) List<Trace> thrown) {
 
     public Traces plus(Traces other) {
         List<Trace> distinct = new ArrayList<>();
-        for (Trace trace : Stream.concat(thrown.stream(), other.thrown.stream()).sorted(EARLIEST_FIRST).toList()) {
+        for (Trace trace : Stream.concat(thrown.stream(), other.thrown.stream())
+                .sorted(EARLIEST_FIRST)
+                .toList()) {
             if (distinct.size() < MOST_STACKS && distinct.stream().noneMatch(trace::hasStackOf)) {
                 distinct.add(trace);
             }
@@ -65,7 +67,8 @@ public record Traces(@Tag(1) List<Trace> halts, @Tag(2) List<Trace> thrown) {
         add(lines, "in " + trace.site().describe(), trace.lines());
         for (ThrowSite hop : trace.via()) {
             String heading = "which came from " + hop.describe();
-            List<Trace> own = thrown.stream().filter(kept -> kept.site().equals(hop)).toList();
+            List<Trace> own =
+                    thrown.stream().filter(kept -> kept.site().equals(hop)).toList();
             add(lines, heading, own.isEmpty() ? standIns(hop) : own.getFirst().lines());
         }
         return lines;
@@ -78,7 +81,8 @@ public record Traces(@Tag(1) List<Trace> halts, @Tag(2) List<Trace> thrown) {
                 .filter(kept -> kept.site().during().equals(hop.during()))
                 .limit(MOST_STAND_INS)
                 .forEach(kept -> {
-                    lines.add("its own stack was not kept; this is that of " + kept.site().describe());
+                    lines.add("its own stack was not kept; this is that of "
+                            + kept.site().describe());
                     lines.addAll(kept.lines());
                 });
         return lines;

@@ -1,9 +1,9 @@
 package idem.verifier.runtime;
+
+import idem.api.RequestFailedException;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
-
-import idem.api.RequestFailedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.PatternSyntaxException;
@@ -63,7 +63,10 @@ public final class Exceptions {
         for (StackTraceElement frame : traceOf(thrown)) {
             if (servesOnTop(frame)) {
                 break;
-            } else if (!isIdems(frame) && frame.getModuleName() == null && frame.getFileName() != null && frame.getLineNumber() > 0) {
+            } else if (!isIdems(frame)
+                    && frame.getModuleName() == null
+                    && frame.getFileName() != null
+                    && frame.getLineNumber() > 0) {
                 return location(frame.getFileName(), frame.getLineNumber());
             }
         }
@@ -112,7 +115,8 @@ public final class Exceptions {
     }
 
     private static boolean isIdems(StackTraceElement frame) {
-        return Objects.equals(frame.getClassLoaderName(), Exceptions.class.getClassLoader().getName());
+        return Objects.equals(
+                frame.getClassLoaderName(), Exceptions.class.getClassLoader().getName());
     }
 
     /** A program's exception may override this as well. */

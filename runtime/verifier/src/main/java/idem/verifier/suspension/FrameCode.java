@@ -99,7 +99,9 @@ final class FrameCode {
         List<Value> saved = Stream.concat(site.stack().stream(), site.locals().stream())
                 .filter(value -> !value.isNull())
                 .toList();
-        int references = (int) saved.stream().filter(value -> value.kind().getSort() == Type.OBJECT).count();
+        int references = (int) saved.stream()
+                .filter(value -> value.kind().getSort() == Type.OBJECT)
+                .count();
         return FrameHeader.of(references, saved.size() - references, site.line(), site.number());
     }
 

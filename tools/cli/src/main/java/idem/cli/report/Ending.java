@@ -1,11 +1,11 @@
 package idem.cli.report;
-import java.util.ArrayList;
-import idem.verifier.outcome.Traces;
 
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
+import idem.verifier.outcome.Traces;
 import idem.verifier.outcome.Wait;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,15 +56,18 @@ public record Ending(Outcome outcome) {
                         .put("requests", outcome.requests())
                         .put("receipt", outcome.receipt())
                         .put("troubles", troubles())
-.put("traces", traces(outcome)),
+                        .put("traces", traces(outcome)),
                 outcome.thrown());
     }
 
     /** Describes the earliest exception that failed a future, unless a halt's trace already follows one. */
     public static List<String> unexplainedThrow(Outcome outcome) {
         Traces traces = outcome.traces();
-        boolean isExplained = traces.halts().stream().anyMatch(halt -> !halt.via().isEmpty());
-        return isExplained || traces.thrown().isEmpty() ? List.of() : traces.describe(traces.thrown().getFirst());
+        boolean isExplained =
+                traces.halts().stream().anyMatch(halt -> !halt.via().isEmpty());
+        return isExplained || traces.thrown().isEmpty()
+                ? List.of()
+                : traces.describe(traces.thrown().getFirst());
     }
 
     /** Lists every trace that the run kept. */
