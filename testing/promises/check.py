@@ -12,15 +12,20 @@ def accepted_as(submission):
     return accepted and int(accepted[1])
 
 
+def phase_of(run):
+    """A run that is queued has not stopped, which is all that the promises ask of a phase."""
+    return "running" if run["phase"] == "queued" else run["phase"]
+
+
 def sights(event):
     """Yields what one answer says of each run. `saved` maps names to hashes, and `listed` is their order, if it is known."""
     op, answer = event["op"], event.get("json", {})
     blank = Sight(event, None, None, None, None, None, {}, None, "")
     for run in answer.get("runs", []) if op == "status" else [answer] if op == "cancel" and "run" in answer else []:
-        yield Sight(event, run["run"], run["identity"], run["name"], run["phase"], run["results"], {}, None, run["error"])
+        yield Sight(event, run["run"], run["identity"], run["name"], phase_of(run), run["results"], {}, None, run["error"])
     if op == "results" and "run" in answer and not event.get("offline"):
         saved = {r["name"]: r["sha256"] for r in answer["results"]}
-        yield Sight(event, answer["run"], answer["identity"], None, answer["phase"], len(saved), saved, list(saved), "")
+        yield Sight(event, answer["run"], answer["identity"], None, phase_of(answer), len(saved), saved, list(saved), "")
     if op == "submit" and "run" in answer:
         yield blank._replace(number=answer["run"], identity=answer["identity"], name=event["args"][0])
     elif op == "submit" and accepted_as(event):
@@ -219,7 +224,7 @@ def check(events):
             states = {"saved", "unconfirmed"} if any(e["t1"] > g["t0"] for g in of("new_group")) else {"saved"}
             need(all(r["state"] in states for r in answer["results"]) or e.get("offline") or forgetful(e), "P2", said)
             need(rc != 0 or "files" not in e or set(e["files"]) == {r["name"] for r in answer["results"]}, "D11", said)
-        need(e["op"] != "cancel" or rc != 0 or answer.get("phase") != "running", "D4", said)
+        need(e["op"] != "cancel" or rc != 0 or answer.get("phase") not in ("running", "queued"), "D4", said)
         if e.get("calm") and e["op"] == "results":  # It may exit with 1 for a run that did not succeed.
             need("run" in answer and set(e["files"]) == {r["name"] for r in answer["results"]}, "P2", "in the calm, " + said)
         elif e.get("calm") and e["op"] == "trace":

@@ -125,7 +125,8 @@ class Clients:
             step(rng, client=name, at=rng.choice([None, rng.choice(self.places() or [None])]))
 
     def runs(self, phase=None):
-        return [run for run in self.lab.status()["json"]["runs"] if phase in (None, run["phase"])]
+        """Those that are queued count as running."""
+        return [run for run in self.lab.status()["json"]["runs"] if phase in (None, run["phase"].replace("queued", "running"))]
 
     def submitter(self, rng, **how):
         job, way = rng.choice([job for job in self.jobs if job not in (ONCE, ENDLESS)]), rng.random()

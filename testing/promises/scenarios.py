@@ -382,7 +382,7 @@ class Scenarios(Faults):
         deadline, epochs = self.lab.now() + 400, set()
         while len(epochs) < 2 and self.lab.now() < deadline:
             for run in (run for run in self.lab.ask("status", limit=30, dies=True)["json"].get("runs", []) if run["name"] == job):
-                if run["phase"] != "running":
+                if run["phase"] not in ("running", "queued"):
                     return False
                 if run["results"] >= results and "checkpoint_epoch" in run:
                     epochs.add(run["checkpoint_epoch"])

@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.manifest.Provenance;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Booking;
 import idem.cluster.store.Sha256;
 import idem.verifier.program.CheckedProgram;
 import java.util.Arrays;
@@ -36,9 +37,12 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, St
                 inputHashes);
     }
 
-    SubmittedRun submitTo(ClusterClient client, UUID identity) {
+    SubmittedRun submitTo(ClusterClient client, UUID identity, Booking booking) {
         long startNs = System.nanoTime() - checkNs;
-        long id = client.submit(identity, name, program, jar, inputHashes);
-        return new SubmittedRun(client, id, identity.toString(), this, startNs);
+        long id = client.submit(identity, booking, name, program, jar, inputHashes);
+        String known = booking.key().isEmpty()
+                ? identity.toString()
+                : client.numbered(id).identity();
+        return new SubmittedRun(client, id, known, this, startNs);
     }
 }

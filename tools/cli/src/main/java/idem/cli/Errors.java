@@ -5,6 +5,7 @@ import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.cli.report.Table;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.KeyTakenException;
 import idem.cluster.client.NoSuchObjectException;
 import idem.cluster.client.UnconfirmedSubmissionException;
 import idem.reference.RunAbortedException;
@@ -99,8 +100,11 @@ final class Errors {
     private static CommandException explain(Throwable cause) {
         return switch (cause) {
             case CommandException known -> known;
-            case InvalidInputException _, BadProgramException _, UnsuitableJvmException _, NoSuchObjectException _ ->
-                CommandException.badUsage(String.valueOf(cause.getMessage()));
+            case InvalidInputException _,
+                    BadProgramException _,
+                    UnsuitableJvmException _,
+                    NoSuchObjectException _,
+                    KeyTakenException _ -> CommandException.badUsage(String.valueOf(cause.getMessage()));
             case ClusterException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));
             case FileSystemException failure ->

@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Booking;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
@@ -53,7 +54,7 @@ final class RunCommand extends Subcommand {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());
             UUID identity = UUID.randomUUID();
-            SubmittedRun run = candidate.submitTo(client, identity);
+            SubmittedRun run = candidate.submitTo(client, identity, Booking.NONE);
             cluster.keepFolder(true);
             lastWords.replace(
                     "interrupted; the results in " + out.folder() + " may be incomplete; " + wayBack(cluster));

@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Booking;
 import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class SubmitCommand extends Subcommand {
     @Mixin
     private ManifestOption manifest = new ManifestOption();
 
+    @Mixin
+    private BookingOptions options = new BookingOptions();
+
     @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
     private boolean detach;
 
@@ -37,27 +41,28 @@ final class SubmitCommand extends Subcommand {
             throw CommandException.badUsage(
                     "--detach does not wait for results; fetch them later with `idem results` and its --out and --manifest");
         }
+        Booking booking = options.booking();
         // The check takes a second or more, and so does finding the leader of a large cluster.
         try (var check = new Background<>("check", () -> Candidate.of(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
                 var _ = new Background<>("find-leader", client::status)) {
-            return submit(check.join(), client);
+            return submit(check.join(), booking, client);
         }
     }
 
-    private int submit(Candidate candidate, ClusterClient client) throws IOException {
+    private int submit(Candidate candidate, Booking booking, ClusterClient client) throws IOException {
         program.requireOutsideInput("--cluster", cluster.folder());
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
         submitted.passOverForgottenNumbers(client, stderr());
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
-            SubmittedRun run = candidate.submitTo(client, identity);
+            SubmittedRun run = candidate.submitTo(client, identity, booking);
             lastWords.replace("run " + run.id() + " goes on; see `idem status`, `idem results` and `idem cancel`");
-            submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
+            submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
             if (detach) {
                 json.print(
-                        Long.toString(run.id()), new Json().put("run", run.id()).put("identity", identity.toString()));
+                        Long.toString(run.id()), new Json().put("run", run.id()).put("identity", run.identity()));
                 if (stdout().checkError()) {
                     stderr().println(candidate.name() + " is run " + run.id());
                 }

@@ -44,6 +44,10 @@ final class SubmittedRun {
         return id;
     }
 
+    String identity() {
+        return identity;
+    }
+
     /**
      * Waits for the end, and fetches each result into {@code out}, if there is one, as soon as it is saved. When it
      * returns, all the results and the manifest are on this side's disk.

@@ -95,7 +95,9 @@ class SubmissionLogTest {
                 "",
                 null,
                 "",
-                List.of());
+                List.of(),
+                0,
+                0);
         return new ClusterStatus(
                 Era.FIRST,
                 new Leader(1, Address.loopback(1)),

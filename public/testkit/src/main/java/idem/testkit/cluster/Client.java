@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.Origin;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,11 @@ final class Client {
     }
 
     void submit() {
+        submit("only", Booking.NONE, this::watch);
+    }
+
+    /** Submits a run of the program, and passes on its number. */
+    void submit(String identity, Booking booking, LongConsumer accepted) {
         Submission submission = world.layout.submission();
         List<CompletableFuture<BlobRef>> uploads = Stream.concat(
                         Stream.of(submission.plan()), submission.packsAndOriginals().stream())
@@ -79,14 +86,16 @@ final class Client {
                     List<BlobRef> stored =
                             uploads.stream().map(CompletableFuture::join).toList();
                     BlobRef plan = stored.getFirst();
-                    var origin = new Origin("simulated", plan, "", plan, "", Build.describe(), 0);
+                    var origin = new Origin("simulated", plan, "", plan, "", Build.describe(), 0, booking);
                     RunState state = RunState.submitted(plan, stored.subList(1, stored.size()), submission.shards());
-                    return ask(new Request.Submit("only", origin, state), Reply.Admission.class);
+                    return ask(new Request.Submit(identity, origin, state), Reply.Admission.class);
                 })
                 .thenAccept(admission -> {
                     switch (admission) {
-                        case Reply.Submitted submitted -> watch(submitted.run());
-                        case Reply.StoreAgain _ -> core.after(REFRESH, this::submit);
+                        case Reply.Submitted submitted -> accepted.accept(submitted.run());
+                        case Reply.KeyTaken taken ->
+                            world.breach(Promise.PROGRESS).accept(taken.why());
+                        case Reply.StoreAgain _ -> core.after(REFRESH, () -> submit(identity, booking, accepted));
                     }
                 });
     }
@@ -127,7 +136,10 @@ final class Client {
             cluster = status;
             directory.update(status.nodes());
             search.votersAre(status.voters());
-            long shown = status.runs().stream().mapToLong(RunStatus::results).sum();
+            long shown = status.runs().stream()
+                    .limit(1)
+                    .mapToLong(RunStatus::results)
+                    .sum();
             if (shown < savedBefore) {
                 world.breach(Promise.P2)
                         .accept("a read showed " + shown + " results, though " + savedBefore

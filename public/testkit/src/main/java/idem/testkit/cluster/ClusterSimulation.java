@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.RunStatus;
@@ -23,10 +24,10 @@ import idem.testkit.simulation.Verdict;
 import idem.testkit.simulation.Violation.Promise;
 import idem.verifier.outcome.Outcome;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -46,17 +47,16 @@ public final class ClusterSimulation {
     final Client client;
     final Subject subject;
     private final long seed;
-    private final Map<Promise, Checker> checkers = new EnumMap<>(Promise.class);
-    private @Nullable RunState seen;
-    private long furthest;
+    private final Map<Long, Map<Promise, Checker>> checkersByRun = new HashMap<>();
+    private Ledger seen = Ledger.EMPTY;
+    private final Map<Long, Long> furthestByRun = new HashMap<>();
+    private @Nullable Rivals rivals;
 
     ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, long seed) {
         this.subject = subject;
         this.seed = seed;
         world = new World(subject, conditions, directUpTo, new Dice(~seed));
         client = new Client(world);
-        checkers.put(Promise.P1, new SameAnswer(subject));
-        checkers.put(Promise.P3, new ExactlyOnce(subject.outcome()));
         world.history.observe(this::committed);
     }
 
@@ -74,9 +74,14 @@ public final class ClusterSimulation {
             int founders = nodes > 0 ? nodes : smallGrid ? dice.between(5, 14) : drawn.machines();
             var simulation = new ClusterSimulation(
                     subject, drawn.on(founders), smallGrid ? 0 : ClusterConfig.USUAL_DIRECT_UP_TO, seed);
-            return simulation.start()
-                    ? simulation.finish(new RandomFaults(simulation.world, simulation.client)::areOver)
-                    : simulation.verdict();
+            if (!simulation.start()) {
+                return simulation.verdict();
+            }
+            var faults = new RandomFaults(simulation.world, simulation.client);
+            if (nodes == 0 && dice.oneIn(4)) {
+                simulation.rivals = new Rivals(simulation.world, simulation.client, dice);
+            }
+            return simulation.finish(faults::areOver);
         });
     }
 
@@ -101,6 +106,7 @@ public final class ClusterSimulation {
                 await("a request of a fault's was never answered", 2 * RUN_PATIENCE_NS, faultsAreOver) && awaitEnd();
         if (ended && await("the cluster did not settle", REST_PATIENCE_NS, this::isSettled)) {
             judge(client.stopped().orElseThrow());
+            seen.runs().stream().skip(1).forEach(this::judge);
             var _ = await("a saved result stayed short of copies", REST_PATIENCE_NS, this::isRepaired)
                     && await("a voter stayed behind", REST_PATIENCE_NS, this::areVotersCurrent);
         }
@@ -134,26 +140,28 @@ public final class ClusterSimulation {
     }
 
     private boolean awaitEnd() {
-        while (client.stopped().isEmpty()) {
+        while (!isOver()) {
             long before = workDone();
-            if (!await(
-                    "the run got no further",
-                    RUN_PATIENCE_NS,
-                    () -> client.stopped().isPresent() || workDone() > before)) {
+            if (!await("the run got no further", RUN_PATIENCE_NS, () -> isOver() || workDone() > before)) {
                 return false;
             }
         }
         return true;
     }
 
+    private boolean isOver() {
+        return client.stopped().isPresent() && seen.running().isEmpty() && (rivals == null || rivals.areOver());
+    }
+
     private long workDone() {
-        furthest = client.cluster().stream()
+        client.cluster().stream()
                 .flatMap(status -> status.runs().stream())
-                .mapToLong(run ->
+                .forEach(run -> furthestByRun.merge(
+                        run.id(),
                         Math.min(run.progress().requests(), subject.outcome().requests())
-                                + run.progress().tasks())
-                .reduce(furthest, Math::max);
-        return furthest;
+                                + run.progress().tasks(),
+                        Math::max));
+        return furthestByRun.values().stream().mapToLong(work -> work).sum();
     }
 
     /** Says whether a client sees every node live as the process that now runs there, and every seat serving. */
@@ -181,20 +189,35 @@ public final class ClusterSimulation {
     }
 
     private void judge(RunStatus status) {
-        RunState last = Objects.requireNonNull(seen);
-        world.coverage.count("runs " + last.phase().name().toLowerCase(Locale.ROOT));
-        if (last.phase() == Phase.FAILED) {
-            world.breach(Promise.P5).accept("the run failed though it could have been recovered: " + last.error());
-        }
-        if (!names(client.results).equals(names(last.results()))) {
+        RunRecord first = seen.run(status.id()).orElseThrow();
+        if (!names(client.results).equals(names(first.state().results()))) {
             world.breach(Promise.P2).accept("the client was told of other results than were saved");
         }
         client.results.forEach(result -> fetch("the saved result " + result.name(), result.blob()));
-        Outcome outcome = Optional.ofNullable(status.outcome())
+        judge(first);
+    }
+
+    private void judge(RunRecord run) {
+        RunState last = run.state();
+        world.coverage.count(
+                (run.id() == 1 ? "runs " : "rivals ") + last.phase().name().toLowerCase(Locale.ROOT));
+        if (last.phase() == Phase.FAILED) {
+            world.breach(Promise.P5)
+                    .accept("run " + run.id() + " failed though it could have been recovered: " + last.error());
+        }
+        Outcome outcome = Optional.ofNullable(last.outcome())
+                .map(seen::locate)
                 .flatMap(blob -> fetch("the run's outcome", blob))
                 .map(RecordCodec.of(Outcome.class)::decode)
                 .orElse(null);
-        checkers.forEach((promise, checker) -> checker.stopped(last, outcome, world.breach(promise)));
+        checkersOf(run.id()).forEach((promise, checker) -> checker.stopped(last, outcome, world.breach(promise)));
+    }
+
+    private Map<Promise, Checker> checkersOf(long run) {
+        return checkersByRun.computeIfAbsent(
+                run,
+                _ -> new EnumMap<>(
+                        Map.of(Promise.P1, new SameAnswer(subject), Promise.P3, new ExactlyOnce(subject.outcome()))));
     }
 
     private Optional<byte[]> fetch(String what, BlobRef blob) {
@@ -208,17 +231,21 @@ public final class ClusterSimulation {
 
     private void committed(LogEntry entry) {
         world.coverage.count(describe(entry));
-        RunState before = seen;
-        RunState after = entry.ledger.run(1).map(RunRecord::state).orElse(null);
-        seen = after;
-        if (entry.ledger.runs().size() > 1) {
+        Ledger previous = seen;
+        seen = entry.ledger;
+        if (seen.runs().stream().map(RunRecord::identity).distinct().count()
+                < seen.runs().size()) {
             world.breach(Promise.P3).accept("one submission made two runs");
         }
-        if (before == null || after == null || !(entry.change instanceof Entry.Advance advance)) {
+        if (!(entry.change instanceof Entry.Advance advance)
+                || previous.run(advance.run()).isEmpty()) {
             return;
         }
-        checkers.forEach(
-                (promise, checker) -> checker.committed(before, advance.command(), after, world.breach(promise)));
+        RunState before = previous.run(advance.run()).orElseThrow().state();
+        RunState after = seen.run(advance.run()).orElseThrow().state();
+        checkersOf(advance.run())
+                .forEach((promise, checker) ->
+                        checker.committed(before, advance.command(), after, world.breach(promise)));
         int quorum = Math.min(3, world.conditions.machines()) / 2 + 1;
         after.results().stream()
                 .skip(before.results().size())

@@ -5,6 +5,7 @@ import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
 import idem.cluster.node.ClusterMember;
 import idem.cluster.node.Machine;
+import idem.cluster.protocol.Load;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Volume;
@@ -16,6 +17,8 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -29,6 +32,7 @@ final class SimulatedNode implements Machine {
     final Worker worker;
     final ClusterMember member;
     private final Backlogs backlogs = new Backlogs();
+    private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
     private final ModelDisk disk;
     final Transport transport;
@@ -121,13 +125,31 @@ final class SimulatedNode implements Machine {
         host.join(backlogs);
         var released = new CompletableFuture<Void>();
         tick(host, released);
-        return new Hosted(host, () -> released.complete(null));
+        hosts.put(run, host);
+        return new Hosted(host, () -> {
+            hosts.remove(run);
+            released.complete(null);
+        });
     }
 
     @Override
     public CompletableFuture<Reply> answer(Request.ForMachine request) {
         return CompletableFuture.completedFuture(
-                new Reply.Refused("a simulated node has no process or files to describe"));
+                request instanceof Request.Weigh
+                        ? new Reply.Weighed(new Load(world.heapPercentPerRun * hosts.size(), 50))
+                        : new Reply.Refused("a simulated node has no process or files to describe"));
+    }
+
+    /** Does to a run what the guard of a full heap would. */
+    void runOutOfMemory(long run) {
+        RunHost host = hosts.get(run);
+        if (host != null) {
+            core.execute(() -> host.outOfMemory("the heap is full"));
+        }
+    }
+
+    boolean hosts(long run) {
+        return hosts.containsKey(run);
     }
 
     private void tick(RunHost host, Future<?> released) {

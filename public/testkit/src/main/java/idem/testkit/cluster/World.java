@@ -44,6 +44,8 @@ final class World {
     final Set<Violation> violations = new LinkedHashSet<>();
     /** How many of the next new seats lose the sender that their leader makes for them, as happens in Ratis. */
     int doomedSenders;
+    /** How much of each node's heap each of its runs seems to take. */
+    int heapPercentPerRun = 20;
 
     private final Map<Address, Server> byAddress = new HashMap<>();
     private final Map<String, Set<String>> everSyncedOn = new HashMap<>();

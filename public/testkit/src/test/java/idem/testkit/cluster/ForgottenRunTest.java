@@ -28,7 +28,7 @@ class ForgottenRunTest {
                     .send(
                             scene.world.leader().address,
                             Service.COORDINATOR,
-                            new Label(RunTag.of(1, "a forgotten run"), 5, 0),
+                            new Label(RunTag.of(1, "a forgotten run", 0), 5, 0),
                             new Report.Published(0, incarnation, foreign, List.of(), Map.of(), Withholding.NONE)
                                     .toPacket());
         }

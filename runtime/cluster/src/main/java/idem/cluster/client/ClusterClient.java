@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -142,12 +143,22 @@ public final class ClusterClient implements AutoCloseable {
      * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        return submit(UUID.randomUUID(), name, program, jar, inputHashes);
+        return submit(UUID.randomUUID(), Booking.NONE, name, program, jar, inputHashes);
     }
 
-    /** Does the same for a caller that must know the run's identity beforehand. It must be new. */
+    /**
+     * Does the same for a caller that must know the run's identity beforehand. It must be new. If a run has the booking's key
+     * already, this returns that run, whose identity is another.
+     *
+     * @throws KeyTakenException if that run is of another program or input
+     */
     public long submit(
-            UUID identity, String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
+            UUID identity,
+            Booking booking,
+            String name,
+            CheckedProgram program,
+            byte[] jar,
+            Map<String, String> inputHashes) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
@@ -177,13 +188,15 @@ public final class ClusterClient implements AutoCloseable {
                     stored.get(1),
                     Runtime.version().toString(),
                     Build.describe(),
-                    System.currentTimeMillis());
+                    System.currentTimeMillis(),
+                    booking);
             RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
                     .along(submission.line());
             switch (record(new Request.Submit(identity.toString(), origin, state))) {
                 case Reply.Submitted submitted -> {
                     return submitted.run();
                 }
+                case Reply.KeyTaken(String why) -> throw giveUp(uploads, new KeyTakenException(why));
                 case Reply.StoreAgain(List<BlobRef> lacking) -> {
                     try {
                         startAgain(uploads, lacking, attempt);
@@ -390,7 +403,8 @@ public final class ClusterClient implements AutoCloseable {
         return (Reply.Admission) reply;
     }
 
-    private RunStatus numbered(long run) {
+    /** Returns where one run stands. */
+    public RunStatus numbered(long run) {
         RunStatus status = page(run, Integer.MAX_VALUE, Duration.ZERO).status();
         refuseIf(cluster -> cluster.doubtAboutNumber(run));
         return status;

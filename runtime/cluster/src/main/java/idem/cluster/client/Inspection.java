@@ -31,7 +31,7 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
 
     static Inspection gather(ClusterStatus status, LongPredicate wanted, Calls calls) {
         List<RunStatus> running = status.runs().stream()
-                .filter(run -> run.phase() == Phase.RUNNING && wanted.test(run.id()))
+                .filter(run -> run.verdict() == Phase.RUNNING && wanted.test(run.id()))
                 .toList();
         var request = new Request.Inspect(running.stream().map(RunStatus::id).toList());
         List<NodeRecord> live = status.live();

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a coordinator for each running run, on a loop of their own. Placing thousands of shards can take a cold leader
+ * Keeps a coordinator for each run that has left the queue, on a loop of their own. Placing thousands of shards can take a cold leader
  * seconds, during which it must go on answering clients and the other voters.
  */
 final class Coordinators {
@@ -54,6 +54,7 @@ final class Coordinators {
 
     private final Term term;
     private final Custody custody;
+    private final RunQueue queue;
     private final RunPorts ports;
     private final Loop loop;
 
@@ -70,7 +71,8 @@ final class Coordinators {
     private long updatedAtMs;
     private volatile boolean closed;
 
-    Coordinators(Term term, Custody custody, RunPorts ports, Loop loop) {
+    Coordinators(Term term, Custody custody, RunQueue queue, RunPorts ports, Loop loop) {
+        this.queue = queue;
         this.custody = custody;
         this.loop = loop;
         this.term = term;
@@ -141,8 +143,11 @@ final class Coordinators {
 
     private void update(Facts facts) {
         Ledger ledger = facts.ledger();
-        byRun.keySet()
-                .removeIf(id -> ledger.run(id).filter(RunRecord::isRunning).isEmpty());
+        byRun.entrySet()
+                .removeIf(entry -> ledger.run(entry.getKey())
+                        .filter(run -> run.isAdmitted()
+                                && run.tag() == entry.getValue().tag())
+                        .isEmpty());
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
         denials.retain(byRun.keySet());
@@ -157,8 +162,11 @@ final class Coordinators {
                 stopForeign(run);
                 continue;
             }
+            if (run.isQueued()) {
+                continue;
+            }
             guarded(run.id(), () -> {
-                Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.identity()));
+                Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.tag()));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
                     coordinator.update(run.state(), live, suspected);
@@ -252,11 +260,15 @@ final class Coordinators {
         }
     }
 
-    private @Nullable Tagged create(long run, String identity) {
-        return ports.forRun(run, identity)
-                .map(given -> new Coordinator(
-                        given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime))
-                .map(coordinator -> new Tagged(RunTag.of(run, identity), coordinator))
+    private @Nullable Tagged create(long run, long tag) {
+        return ports.forRun(tag)
+                .map(given -> {
+                    var coordinator = new Coordinator(
+                            given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime);
+                    coordinator.whenOutOfMemory(
+                            why -> CompletableFuture.runAsync(() -> queue.outOfMemory(run, tag, why), term.loop()));
+                    return new Tagged(tag, coordinator);
+                })
                 .orElse(null);
     }
 

@@ -42,6 +42,7 @@ public final class Leadership implements Catalogue {
     private final Registrar registrar;
     private final Custody custody;
     private final Coordinators coordinators;
+    private final RunQueue queue;
     private final RunDesk runs;
     private final DrainAudit audit;
     private final NodeDesk nodes;
@@ -75,9 +76,10 @@ public final class Leadership implements Catalogue {
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
         this.custody = new Custody(term, holders, calls.era().equals(Era.FIRST) ? firstVoters : 0);
-        this.coordinators = new Coordinators(term, custody, ports, coordinating);
+        this.queue = new RunQueue(term, clock, calls);
+        this.coordinators = new Coordinators(term, custody, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, coordinators, custody, ports);
+        this.runs = new RunDesk(term, clock, queue, coordinators, custody, ports);
         this.recovery = new RecoveryDesk(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, custody, recovery);
@@ -101,6 +103,7 @@ public final class Leadership implements Catalogue {
         seats.tick(ledger.roster());
         registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
+        queue.tick(ledger);
         runs.tick(ledger);
         latecomers.tick(ledger.roster(), clock.millis());
     }

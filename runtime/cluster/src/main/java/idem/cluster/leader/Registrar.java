@@ -57,6 +57,7 @@ final class Registrar {
     private View issued;
     private long reviewedVersion;
     private Map<Long, BlobRef> plans;
+    private Map<Long, Long> tags;
     private boolean arrivals;
     private boolean changes;
 
@@ -68,6 +69,7 @@ final class Registrar {
         Ledger ledger = term.ledger();
         reviewedVersion = ledger.version();
         plans = plansOf(ledger);
+        tags = tagsOf(ledger);
         issued = issue(ledger);
     }
 
@@ -81,7 +83,7 @@ final class Registrar {
         // A view that shows only that the ledger has moved on tells the disks to bring their indexes up to date.
         long progressGapMs =
                 IndexFollower.meanGap(ledger.roster().disks().size()).toMillis();
-        if (!plans.keySet().equals(issued.plans().keySet())
+        if (!tags.equals(issued.tags())
                 || ledger.roster().history() != issued.stamp().history()
                 || (sinceMs >= gapMs && (changes || !seats.addresses().equals(issued.voters())))
                 || (sinceMs >= ARRIVALS_FACTOR * gapMs && arrivals)
@@ -200,6 +202,7 @@ final class Registrar {
 
     private void review(Ledger ledger) {
         plans = plansOf(ledger);
+        tags = tagsOf(ledger);
         for (NodeRecord node : ledger.roster().changedSince(reviewedVersion)) {
             String standing = node.standing().name().toLowerCase(Locale.ROOT);
             LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
@@ -214,7 +217,9 @@ final class Registrar {
         var stamp = new View.Stamp(
                 ledger.roster().history(), term.leader(), term.loop().nanoTime(), ledger.version());
         Map<Long, String> identities = new TreeMap<>();
-        hosted(ledger).forEach(run -> identities.put(run.id(), run.identity()));
+        ledger.running().stream()
+                .filter(run -> tags.containsKey(run.id()) || run.ticket().attempt() > 0)
+                .forEach(run -> identities.put(run.id(), run.identity()));
         var view = new View(
                 stamp,
                 0,
@@ -222,6 +227,7 @@ final class Registrar {
                 seats.addresses(),
                 plans,
                 identities,
+                tags,
                 ledger.lastRun(),
                 term.voter().applied(),
                 ledger.roster().lineage().latest(LEADERS_NAMED));
@@ -238,7 +244,14 @@ final class Registrar {
         return plans;
     }
 
+    private static Map<Long, Long> tagsOf(Ledger ledger) {
+        Map<Long, Long> tags = new TreeMap<>();
+        hosted(ledger).forEach(run -> tags.put(run.id(), run.tag()));
+        return tags;
+    }
+
     private static Stream<RunRecord> hosted(Ledger ledger) {
-        return ledger.running().stream().filter(run -> run.origin().isOfThisBuild());
+        return ledger.running().stream()
+                .filter(run -> run.isAdmitted() && run.origin().isOfThisBuild());
     }
 }

@@ -32,6 +32,7 @@ final class RunDesk {
 
     private final Term term;
     private final AwakeClock clock;
+    private final RunQueue queue;
     private final Coordinators coordinators;
     private final Custody custody;
     private final Vetting vetting;
@@ -40,11 +41,12 @@ final class RunDesk {
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
     private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
 
-    RunDesk(Term term, AwakeClock clock, Coordinators coordinators, Custody custody, RunPorts ports) {
+    RunDesk(Term term, AwakeClock clock, RunQueue queue, Coordinators coordinators, Custody custody, RunPorts ports) {
         this.vetting = new Vetting(term, custody, ports);
         this.custody = custody;
         this.term = term;
         this.clock = clock;
+        this.queue = queue;
         this.coordinators = coordinators;
     }
 
@@ -55,7 +57,7 @@ final class RunDesk {
                     new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
         }
         // A run that the ledger has stays accepted, whatever has become of its blobs.
-        if (term.ledger().runWithIdentity(submit.identity()).isPresent()) {
+        if (term.ledger().runFor(submit.identity(), submit.origin()).isPresent()) {
             return accept(submit, List.of());
         }
         List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream())
@@ -78,9 +80,23 @@ final class RunDesk {
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
         return custody.name(
                         blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
-                .<Reply>thenApply(ledger -> new Reply.Submitted(
-                        ledger.runWithIdentity(submit.identity()).orElseThrow().id()))
+                .thenApply(ledger -> replyTo(
+                        submit,
+                        ledger.runFor(submit.identity(), submit.origin()).orElseThrow()))
                 .exceptionallyCompose(RunDesk::explain);
+    }
+
+    /** The run may be that of an earlier submission with the same key. */
+    private static Reply replyTo(Request.Submit submit, RunRecord run) {
+        Origin asked = submit.origin();
+        Origin known = run.origin();
+        boolean sameCode = known.codeSha256().equals(asked.codeSha256());
+        boolean sameInput = known.inputs().sha256().equals(asked.inputs().sha256());
+        return run.identity().equals(submit.identity()) || (sameCode && sameInput)
+                ? new Reply.Submitted(run.id())
+                : new Reply.KeyTaken(
+                        "the key " + asked.booking().key() + " belongs to run " + run.id() + ", which has another "
+                                + (sameCode ? "input" : "program") + "; give this run a key of its own");
     }
 
     private static CompletableFuture<Reply> explain(Throwable failure) {
@@ -134,13 +150,15 @@ final class RunDesk {
                 state.recoveries(),
                 state.course().rollbacks(),
                 state.committedEpoch(),
-                run.isRunning() ? coordinators.progress(run.id()) : Progress.NONE,
-                run.isRunning() ? coordinators.holdup(run.id()) : "",
+                run.isAdmitted() ? coordinators.progress(run.id()) : Progress.NONE,
+                run.isAdmitted() ? coordinators.holdup(run.id()) : "",
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
                 IntStream.range(0, state.course().shards().size())
                         .mapToObj(state::ownerOf)
-                        .toList());
+                        .toList(),
+                queue.placeOf(run, ledger),
+                run.ticket().attempt());
     }
 
     void close() {

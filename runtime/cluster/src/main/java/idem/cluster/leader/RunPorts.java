@@ -11,7 +11,7 @@ public interface RunPorts {
     record Ports(Network network, Blobs blobs) {}
 
     /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
-    Optional<Ports> forRun(long run, String identity);
+    Optional<Ports> forRun(long tag);
 
     /** Fetches a plan and what it was made from, and has the check say why it must not run, if so. It completes on any thread. */
     CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals);

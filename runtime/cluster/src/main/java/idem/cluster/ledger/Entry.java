@@ -59,4 +59,7 @@ public sealed interface Entry {
     /** Does as {@link Join} does, for a disk that is {@link Account#AHEAD}. As two entries, the second might be lost. */
     @Since(2)
     record JoinAhead(Applicant who) implements Entry {}
+
+    /** Lets runs out of the queue, or sends them back to it. */
+    record Reissue(List<Ticket.Change> changes) implements Entry {}
 }

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -59,6 +58,8 @@ public record Ledger(
             case Entry.EndRecovery end ->
                 new Ledger(next, end.era(), lastRun, roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
+            case Entry.Reissue reissue ->
+                new Ledger(next, era, lastRun, roster, Tickets.reissue(runs, reissue.changes()), moved, pieces);
         };
     }
 
@@ -71,6 +72,15 @@ public record Ledger(
         return runs.stream().filter(run -> run.identity().equals(identity)).findAny();
     }
 
+    /** Returns the run that an earlier submission with this identity, or with the same key, has made. */
+    public Optional<RunRecord> runFor(String identity, Origin origin) {
+        return runWithIdentity(identity)
+                .or(() -> runs.stream()
+                        .filter(run -> run.origin().hasKeyOf(origin))
+                        .findFirst());
+    }
+
+    /** Lists the runs that have not stopped, with those that are queued. */
     public List<RunRecord> running() {
         return runs.stream().filter(RunRecord::isRunning).toList();
     }
@@ -151,9 +161,9 @@ public record Ledger(
     }
 
     private Ledger submit(Entry.Submit submit) {
-        return runWithIdentity(submit.identity()).isPresent()
+        return runFor(submit.identity(), submit.origin()).isPresent()
                 ? with(roster)
-                : with(new RunRecord(lastRun + 1, submit.identity(), submit.origin(), submit.state(), false, Set.of()));
+                : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */

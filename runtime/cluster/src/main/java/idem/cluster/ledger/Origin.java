@@ -16,12 +16,39 @@ import java.util.stream.Stream;
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  */
 public record Origin(
-        String name, BlobRef jar, String codeSha256, BlobRef inputs, String jdk, String build, long submittedAtMillis) {
+        String name,
+        BlobRef jar,
+        String codeSha256,
+        BlobRef inputs,
+        String jdk,
+        String build,
+        long submittedAtMillis,
+        Booking booking) {
     private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
 
     /** Of a run that a recovery knows only by its results. */
     public static final Origin UNKNOWN =
             new Origin("unknown", NO_BLOB, NO_BLOB.sha256(), NO_BLOB, "unknown", "unknown", 0);
+
+    public Origin(
+            String name,
+            BlobRef jar,
+            String codeSha256,
+            BlobRef inputs,
+            String jdk,
+            String build,
+            long submittedAtMillis) {
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, Booking.NONE);
+    }
+
+    /** Returns what the run is called: the name that it was given, or else its program's. */
+    public String title() {
+        return booking.name().isEmpty() ? name : booking.name();
+    }
+
+    boolean hasKeyOf(Origin other) {
+        return !booking.key().isEmpty() && booking.key().equals(other.booking.key());
+    }
 
     /** Leaves out those that are unknown. */
     public Stream<BlobRef> blobs() {
@@ -38,6 +65,7 @@ public record Origin(
     }
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {
-        return new Origin(name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis);
+        return new Origin(
+                name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis, booking);
     }
 }

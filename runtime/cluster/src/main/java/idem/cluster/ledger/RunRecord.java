@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.transport.RunTag;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -22,9 +23,20 @@ import java.util.stream.Stream;
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
  */
 public record RunRecord(
-        long id, String identity, Origin origin, RunState state, boolean cutShort, Set<String> unconfirmed) {
+        long id,
+        String identity,
+        Origin origin,
+        RunState state,
+        boolean cutShort,
+        Set<String> unconfirmed,
+        Ticket ticket) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
+
+    static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
+        Ticket ticket = alone ? Ticket.ALONE : Ticket.QUEUED;
+        return new RunRecord(id, submit.identity(), submit.origin(), submit.state(), false, Set.of(), ticket);
+    }
 
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
     static RunRecord restored(long id, RunListing listing) {
@@ -37,11 +49,27 @@ public record RunRecord(
                 Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
                 RunState.stopped(stop.phase(), List.copyOf(byName.values()), stop.outcome(), stop.why()),
                 listing.wholeStop().isEmpty(),
-                listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()));
+                listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()),
+                Ticket.ALONE);
     }
 
+    /** Says whether it has yet to stop. It may be queued. */
     public boolean isRunning() {
         return state.phase() == Phase.RUNNING;
+    }
+
+    public boolean isQueued() {
+        return isRunning() && ticket.queued();
+    }
+
+    /** Says whether it is to have hosts and a coordinator. */
+    public boolean isAdmitted() {
+        return isRunning() && !ticket.queued();
+    }
+
+    /** Returns how packets name its present attempt. */
+    public long tag() {
+        return RunTag.of(id, identity, ticket.attempt());
     }
 
     public RunListing listing() {
@@ -59,7 +87,13 @@ public record RunRecord(
     }
 
     RunRecord with(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed);
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, ticket);
+    }
+
+    /** An attempt that ends leaves its checkpoints to the next. */
+    RunRecord with(Ticket next) {
+        RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
+        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, next);
     }
 
     /**

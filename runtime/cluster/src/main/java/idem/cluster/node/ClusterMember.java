@@ -309,8 +309,8 @@ public final class ClusterMember implements AutoCloseable {
         }
 
         @Override
-        public Optional<Ports> forRun(long run, String identity) {
-            return hosts().map(joined -> joined.ports(run, identity));
+        public Optional<Ports> forRun(long tag) {
+            return hosts().map(joined -> joined.ports(tag));
         }
 
         @Override

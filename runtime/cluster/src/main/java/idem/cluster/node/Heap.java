@@ -33,6 +33,14 @@ final class Heap {
     /** On a busy machine, the same collection may take this many times as long. */
     private static final int PAUSE_MARGIN = 2;
 
+    /** About what a node holds without any run. */
+    private static final long IDLE_BYTES = 24 << 20;
+
+    /** Collections for the sake of the queue take at most one part in so many of the time. */
+    private static final int RESTS_PER_WEIGHING = 30;
+
+    private static final long LEAST_REST_MS = 1000;
+
     private static final int RESERVE_CHUNK_BYTES = 256 << 10;
     private static final long MOST_RESERVE_BYTES = 32 << 20;
 
@@ -56,9 +64,13 @@ final class Heap {
     private @Nullable SoftReference<byte[][]> reserve;
     private volatile long comingPauseMs;
     private long noticeGivenNs;
+    private long weighedNs;
+    private boolean weighing;
+    private volatile boolean weighingWanted;
 
     Heap(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
+        weighedNs = nanoClock.getAsLong();
     }
 
     long maxBytes() {
@@ -69,7 +81,7 @@ final class Heap {
     void watch(long millis) throws InterruptedException {
         // Reading the reference keeps the collector from freeing it merely for being idle.
         if ((reserve == null || reserve.get() == null) && !seemsFull()) {
-            int chunks = (int) (Math.min(maxBytes / 32, MOST_RESERVE_BYTES) / RESERVE_CHUNK_BYTES);
+            int chunks = (int) (reserveBytes() / RESERVE_CHUNK_BYTES);
             reserve = new SoftReference<>(new byte[chunks][RESERVE_CHUNK_BYTES], spent);
         }
         spent.remove(millis);
@@ -87,12 +99,13 @@ final class Heap {
 
     /** Finds out whether two more young collections could bring on a long full one, be it the JVM's or {@link #tidy}'s. */
     void lookAhead() {
+        weighing = isWeighingDue();
         long oldBytes = oldBytes();
         long roomBytes = oldPools.stream()
                 .mapToLong(pool -> pool.getUsage().getCommitted())
                 .sum();
         long soonBytes = oldBytes + 2 * (Runtime.getRuntime().totalMemory() - roomBytes);
-        boolean near = soonBytes > roomBytes || tidying.isDue(soonBytes, soonBytes);
+        boolean near = soonBytes > roomBytes || tidying.isDue(soonBytes, soonBytes) || weighing;
         long pauseMs = forecast.pauseMs(oldBytes);
         if (comingPauseMs == 0) {
             noticeGivenNs = nanoClock.getAsLong();
@@ -102,9 +115,27 @@ final class Heap {
 
     void tidy() {
         boolean judgesKnow = comingPauseMs == 0 || nanoClock.getAsLong() - noticeGivenNs > NOTICE_NS;
-        if (judgesKnow && tidying.isDue(usedBytes(), oldBytes())) {
+        if (judgesKnow && (tidying.isDue(usedBytes(), oldBytes()) || weighing)) {
             tidying.done(liveBytes(), forecast.lastMs());
+            weighingWanted = false;
+            weighedNs = nanoClock.getAsLong();
         }
+    }
+
+    /** Returns {@link idem.cluster.protocol.Load#heapPercent}. If that is of interest, a {@link #tidy} will soon rid it of garbage. Any thread may call it. */
+    int weigh(int percentOfInterest) {
+        int percent = (int) (100 * Math.max(0, oldBytes() - IDLE_BYTES - reserveBytes()) / maxBytes);
+        weighingWanted = percent > percentOfInterest;
+        return percent;
+    }
+
+    private boolean isWeighingDue() {
+        long restMs = Math.max(LEAST_REST_MS, RESTS_PER_WEIGHING * forecast.lastMs());
+        return weighingWanted && nanoClock.getAsLong() - weighedNs > TimeUnit.MILLISECONDS.toNanos(restMs);
+    }
+
+    private long reserveBytes() {
+        return Math.min(maxBytes / 32, MOST_RESERVE_BYTES);
     }
 
     /** Says whether one large task could fill what is left. */

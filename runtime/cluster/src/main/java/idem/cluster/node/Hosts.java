@@ -15,17 +15,22 @@ import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The runs that a node hosts under one number: every run that is running, whether or not it has shards here. */
+/** The runs that a node hosts under one number: every run that has left the queue, whether or not it has shards here. */
 final class Hosts implements AutoCloseable {
     /** Bounds the packets kept for runs that this node has not heard of yet. */
     private static final long MOST_EARLY_BYTES = 8 << 20;
+
+    /** The last packets of so many runs that have stopped are known for what they are, and take none of that room. */
+    private static final int MOST_STOPPED_TAGS = 64;
 
     private record Early(Label label, byte[] packet) {}
 
@@ -38,8 +43,9 @@ final class Hosts implements AutoCloseable {
     private final Machine machine;
     private final Map<Long, Tagged> byRun = new ConcurrentHashMap<>();
     private final List<Early> early = new ArrayList<>();
+    private final SequencedSet<Long> stoppedTags = new LinkedHashSet<>();
     private long earlyBytes;
-    private long lastRun;
+    private Map<Long, String> identities = Map.of();
     private @Nullable Leader leader;
 
     Hosts(int node, Transport transport, Membership membership, BlobStore store, Machine machine) {
@@ -54,20 +60,20 @@ final class Hosts implements AutoCloseable {
         return node;
     }
 
-    RunPorts.Ports ports(long run, String identity) {
-        return ports(RunTag.of(run, identity));
-    }
-
     /** Starts and stops hosts to match the leader's view. */
     synchronized void follow(View view) {
-        Map<Long, Long> tags = new HashMap<>();
-        view.identities().forEach((run, identity) -> tags.put(run, RunTag.of(run, identity)));
         for (long run : List.copyOf(byRun.keySet())) {
-            if (!view.plans().containsKey(run) || hostOf(Objects.requireNonNull(tags.get(run))) == null) {
+            if (!view.tags().containsKey(run) || hostOf(view.tags().get(run)) == null) {
                 stop(run);
-                store.endRun(run);
             }
         }
+        // A run that has only gone back to the queue keeps its checkpoints.
+        identities.forEach((run, identity) -> {
+            if (!identity.equals(view.identities().get(run))) {
+                store.endRun(run);
+            }
+        });
+        identities = view.identities();
         // Packets were dropped while a node was unknown here, or were sent to a leader that has fallen.
         view.changed().stream().filter(NodeRecord::isLive).forEach(changed -> connectionReset(changed.node()));
         if (!view.leader().equals(leader)) {
@@ -76,13 +82,17 @@ final class Hosts implements AutoCloseable {
         }
         view.identities().forEach(store::identify);
         view.plans()
-                .forEach((run, plan) ->
-                        byRun.computeIfAbsent(run, _ -> start(Objects.requireNonNull(tags.get(run)), plan)));
-        lastRun = view.lastRun();
+                .forEach((run, plan) -> byRun.computeIfAbsent(
+                        run, _ -> start(Objects.requireNonNull(view.tags().get(run)), plan)));
         List<Early> waiting = List.copyOf(early);
         early.clear();
         earlyBytes = 0;
-        waiting.forEach(packet -> receive(packet.label(), packet.packet()));
+        for (Early packet : waiting) {
+            if (hostOf(packet.label().run()) != null
+                    || RunTag.numberIn(packet.label().run()) > view.lastRun()) {
+                receive(packet.label(), packet.packet());
+            }
+        }
     }
 
     void receive(Label label, byte[] packet) {
@@ -136,11 +146,11 @@ final class Hosts implements AutoCloseable {
         List.copyOf(byRun.keySet()).forEach(this::stop);
     }
 
-    /** A run's first packets can outrun the news of the run itself. */
+    /** A run's first packets can outrun the news that it has begun. Those of a run that was queued wait for one view. */
     private synchronized void receiveEarly(Label label, byte[] packet) {
         if (hostOf(label.run()) != null) {
             receive(label, packet);
-        } else if (RunTag.numberIn(label.run()) > lastRun && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
+        } else if (!stoppedTags.contains(label.run()) && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
             early.add(new Early(label, packet));
             earlyBytes += packet.length;
         }
@@ -155,7 +165,7 @@ final class Hosts implements AutoCloseable {
         return tagged != null && tagged.tag() == tag ? tagged.hosted() : null;
     }
 
-    private RunPorts.Ports ports(long tag) {
+    RunPorts.Ports ports(long tag) {
         return new RunPorts.Ports(
                 new RunNetwork(tag, node, transport, membership.directory(), membership::lastLeader),
                 store.forRun(RunTag.numberIn(tag)));
@@ -178,7 +188,11 @@ final class Hosts implements AutoCloseable {
     }
 
     private void stop(long run) {
-        Hosted hosted = Objects.requireNonNull(byRun.remove(run)).hosted();
+        Tagged tagged = Objects.requireNonNull(byRun.remove(run));
+        if (stoppedTags.add(tagged.tag()) && stoppedTags.size() > MOST_STOPPED_TAGS) {
+            stoppedTags.removeFirst();
+        }
+        Hosted hosted = tagged.hosted();
         hosted.host().close();
         hosted.release().run();
     }

@@ -20,12 +20,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fails the run that fills the heap, before the node's other runs and its seat go short.
+ * Stops the run that fills the heap, before the node's other runs and its seat go short. The leader then fails it, or sends runs
+ * back to the queue.
  *
  * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,
  * and a sudden appetite hurts only its owner. A steady one ends in a nearly full heap, and the JVM does not say whose
  * objects those are: the run that allocates most may keep nothing. Then each run has measured turns, and the one
- * under which the heap grows most fails. But first, runs give up what they {@linkplain Room shelter}, the largest first.
+ * under which the heap grows most is stopped. But first, runs give up what they {@linkplain Room shelter}, the largest first.
  */
 final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
@@ -97,6 +98,12 @@ final class MemoryGuard implements AutoCloseable {
     long comingPauseMs() {
         Heap heap = watched;
         return heap == null ? 0 : heap.comingPauseMs();
+    }
+
+    /** See {@link Heap#weigh}. */
+    int weigh(int percentOfInterest) {
+        Heap heap = watched;
+        return heap == null ? 0 : heap.weigh(percentOfInterest);
     }
 
     void forget(RunWorkers run) {

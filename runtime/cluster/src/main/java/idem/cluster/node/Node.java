@@ -350,6 +350,8 @@ public final class Node implements AutoCloseable {
                             .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
+                case Request.Weigh weigh ->
+                    CompletableFuture.completedFuture(new Reply.Weighed(workers.load(weigh.heapPercentOfInterest())));
                 case Request.Dispute dispute ->
                     transport.loop().offload(() -> {
                         index.dispute(dispute.runs());

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.protocol.Load;
 import idem.engine.frames.StrandThread;
 import idem.engine.ports.Room;
 import java.time.Duration;
@@ -28,6 +29,9 @@ final class Workers implements AutoCloseable {
     /** A program's own code stops within milliseconds. This is time on a core, so an overloaded machine adds none. */
     private static final Duration MOST_CPU_AFTER_STOP = Duration.ofSeconds(5);
 
+    /** So that the workers' busy share is that of about the last half second. */
+    private static final double KEPT_PER_TICK = 1 - TICK_MS / 500.0;
+
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final FairPool pool;
@@ -41,6 +45,9 @@ final class Workers implements AutoCloseable {
 
     /** One for all runs, since waking the thread costs more than a tick does, and none while there is no run. */
     private @Nullable ScheduledFuture<?> timer;
+
+    /** Only the ticker writes it. */
+    private volatile double busyShare;
 
     Workers(int cores, LongSupplier nanoClock) {
         guard = new MemoryGuard(nanoClock);
@@ -80,6 +87,10 @@ final class Workers implements AutoCloseable {
         return guard.comingPauseMs();
     }
 
+    Load load(int heapPercentOfInterest) {
+        return new Load(guard.weigh(heapPercentOfInterest), ticks.isEmpty() ? 0 : (int) (100 * busyShare));
+    }
+
     RunWorkers share() {
         return new RunWorkers(pool);
     }
@@ -88,7 +99,7 @@ final class Workers implements AutoCloseable {
         return guard.roomOf(run);
     }
 
-    /** Ticks a run until it is forgotten, and fails it if it takes too much memory. */
+    /** Ticks a run until it is forgotten, and stops it if it takes too much memory. */
     synchronized void watch(long id, RunWorkers run, Runnable tick, MemoryGuard.Ward ward) {
         if (suspects.hasFilledTheHeapTwice(id)) {
             run.markStarved();
@@ -99,6 +110,8 @@ final class Workers implements AutoCloseable {
         if (timer == null) {
             Runnable tickAll = () -> {
                 nudge();
+                double before = busyShare;
+                busyShare = KEPT_PER_TICK * before + (1 - KEPT_PER_TICK) * pool.runningTasks() / pool.threads();
                 ticks.values().forEach(Workers::survive);
             };
             timer = ticker.scheduleWithFixedDelay(() -> survive(tickAll), 0, TICK_MS, TimeUnit.MILLISECONDS);

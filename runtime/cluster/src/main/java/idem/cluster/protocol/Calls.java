@@ -135,7 +135,7 @@ public final class Calls {
                     Request.WhyNoLeader _,
                     Request.Allowance _,
                     Request.Identify _ -> Service.MEMBERSHIP;
-            case Request.Locate _, Request.UpdateIndex _ -> Service.LOOKUPS;
+            case Request.Locate _, Request.UpdateIndex _, Request.Weigh _ -> Service.LOOKUPS;
             case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _ -> Service.CLIENT;
         };
     }

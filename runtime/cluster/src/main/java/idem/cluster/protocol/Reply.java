@@ -97,4 +97,9 @@ public sealed interface Reply {
     record Intact(List<String> hashes) implements Reply {}
 
     record Inventory(Whereabouts node, DiskContents contents) implements Reply {}
+
+    record Weighed(Load load) implements Reply {}
+
+    /** The submission's key belongs to a run of another program or input. */
+    record KeyTaken(String why) implements Admission {}
 }

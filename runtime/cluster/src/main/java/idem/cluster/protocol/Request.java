@@ -193,4 +193,7 @@ public sealed interface Request {
 
     /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
     record EndRecovery() implements ForLeader {}
+
+    /** Asks a node for its {@link Load}. If its heap seems fuller than this, it soon collects its garbage, for the next to ask. */
+    record Weigh(int heapPercentOfInterest) implements ForMachine {}
 }

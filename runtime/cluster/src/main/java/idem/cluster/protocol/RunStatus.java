@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id its number
  * @param identity which no other run anywhere has
+ * @param phase is {@link Phase#RUNNING} until it stops, also while it is queued
  * @param plan its classes and layout, which are kept only while it runs
  * @param results how many have been saved
  * @param unconfirmed the names of those that a recovery found with no proof that they had been saved
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param outcome set once it has finished
  * @param error why it failed, or empty
  * @param owners the node that runs each shard, or -1
+ * @param placeInQueue counting from 1, or 0 unless it is queued
+ * @param requeues how often it has gone back to its checkpoint, since runs had filled a heap between them
  */
 public record RunStatus(
         long id,
@@ -38,9 +41,15 @@ public record RunStatus(
         String holdup,
         @Nullable BlobRef outcome,
         String error,
-        List<Integer> owners) {
+        List<Integer> owners,
+        int placeInQueue,
+        int requeues) {
+    public boolean isQueued() {
+        return placeInQueue > 0;
+    }
+
     /** Returns the phase for a user, to whom a run that went on to its end with a trouble has failed. */
     public Phase verdict() {
-        return phase.given(error);
+        return isQueued() ? Phase.QUEUED : phase.given(error);
     }
 }

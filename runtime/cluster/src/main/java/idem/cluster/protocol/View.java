@@ -13,8 +13,9 @@ import java.util.Map;
  *
  * @param since the ledger's version that {@code changed} builds on, which is 0 in a whole view
  * @param changed the records that are newer than that
- * @param plans the plan of each running run
- * @param identities of those runs
+ * @param plans the plan of each run that is to have hosts
+ * @param identities of those runs, and of the queued ones whose checkpoints must be kept
+ * @param tags of the runs that are to have hosts; see {@link idem.cluster.transport.RunTag}
  * @param lastRun the highest number that a run has had
  * @param applied a position in the log that has been committed
  * @param lineage the latest of the leaders that wrote the ledger
@@ -26,6 +27,7 @@ public record View(
         List<Address> voters,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
+        Map<Long, Long> tags,
         long lastRun,
         LogPosition applied,
         Lineage lineage) {
@@ -63,6 +65,6 @@ public record View(
     public View after(long version, Collection<NodeRecord> records) {
         List<NodeRecord> news =
                 records.stream().filter(node -> node.changedAt() > version).toList();
-        return new View(stamp, version, news, voters, plans, identities, lastRun, applied, lineage);
+        return new View(stamp, version, news, voters, plans, identities, tags, lastRun, applied, lineage);
     }
 }

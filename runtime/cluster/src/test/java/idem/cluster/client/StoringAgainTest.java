@@ -119,7 +119,9 @@ class StoringAgainTest {
                             "",
                             null,
                             "",
-                            List.of()));
+                            List.of(),
+                            0,
+                            0));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();
                 yield new Reply.StoreAgain(List.of(submit.state().plan()));

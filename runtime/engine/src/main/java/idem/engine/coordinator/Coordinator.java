@@ -86,6 +86,7 @@ public final class Coordinator {
     private @Nullable Known known;
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
 
+    private Function<String, CompletableFuture<?>> outOfMemory;
     private boolean checkpointWanted;
     private boolean deciding;
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
@@ -101,6 +102,7 @@ public final class Coordinator {
         this.blobs = blobs;
         this.propose = propose;
         this.nanoClock = nanoClock;
+        outOfMemory = why -> propose.apply(new RunCommand.Fail(why));
         handovers = new Handovers(network);
         receipts = new SaveReceipts(network);
         long nowNs = nanoClock.getAsLong();
@@ -110,6 +112,11 @@ public final class Coordinator {
         lending = new Lending(nowNs);
         runningSinceNs = nowNs;
         savingNs = nowNs;
+    }
+
+    /** Has {@code action} told why, instead of the run being failed, when no placement has room for it. Other runs may be to blame. */
+    public synchronized void whenOutOfMemory(Function<String, CompletableFuture<?>> action) {
+        outOfMemory = action;
     }
 
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
@@ -176,6 +183,7 @@ public final class Coordinator {
             case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.OutOfMemory full -> dealAgain(known, node, full);
+            case Report.Failed failed when failed.forMemory() -> attempt(() -> outOfMemory.apply(failed.why()));
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
         }
     }
@@ -458,7 +466,6 @@ public final class Coordinator {
     /**
      * A run that fills a node fails only where it would have, had no shard ever moved and no node been away, or when deals
      * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.
-     * A run that has only given way to others tries again when one of them has gone, or the nodes are back.
      */
     private void dealAgain(Known now, int node, Report.OutOfMemory full) {
         Course course = now.state.course();
@@ -466,8 +473,7 @@ public final class Coordinator {
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
         byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
-        boolean gaveWay = full.rivalry() != Report.Rivalry.NONE;
-        if (!current && (gaveWay || fillings.isAnswered(full.epoch()))) {
+        if (!current && fillings.isAnswered(full.epoch())) {
             network.toHost(node, answer);
             return;
         }
@@ -477,16 +483,15 @@ public final class Coordinator {
         List<Member> all = Stream.concat(live.stream(), suspected.stream()).toList();
         boolean partedAmongAll = now.rebalancer.wouldPart(full.shards(), all);
         boolean partedNow = (current || partedAmongAll) && now.rebalancer.wouldPart(full.shards(), admitted());
-        boolean mayFitNow = partedNow || (gaveWay && (full.rivalry() == Report.Rivalry.EASED || away().isEmpty()));
         Set<Integer> disks = disksOf(all.stream()
                 .filter(member -> member.node() == node || member.former() == node)
                 .toList());
-        if (mayFitNow && fillings.allowsDeal(course, disks, disksOf(away()))) {
+        if (partedNow && fillings.allowsDeal(course, disks, disksOf(away()))) {
             network.toHost(node, answer);
             handovers.abandon();
             move(course, movesOf(now.rebalancer.deal(admitted()), RunCommand.Cause.PLACEMENT));
-        } else if (mayFitNow || !(partedAmongAll || gaveWay)) {
-            attempt(() -> propose.apply(new RunCommand.Fail(full.why())));
+        } else if (partedNow || !partedAmongAll) {
+            attempt(() -> outOfMemory.apply(full.why()));
         } else if (current) {
             // The host repeats its report until they are back, or have been removed.
             await(Holdup.Lack.ROOM, disksOf(away()));

@@ -89,6 +89,7 @@ public final class RunHost implements AutoCloseable {
 
     private volatile BitSet ownerNodes = new BitSet();
     private @Nullable String failure;
+    private boolean failedForMemory;
 
     /** Those that were here at any time since the last commit. */
     private final Set<Integer> recentShards = new TreeSet<>();
@@ -262,11 +263,11 @@ public final class RunHost implements AutoCloseable {
     public synchronized void outOfMemory(String why) {
         if (recentShards.isEmpty()) {
             // No placement is to blame. The node may have been restarted by this run.
+            failedForMemory |= failure == null;
             fail(why);
         } else if (lackOfMemory == null && !closed) {
             // This comes first, since all that follows allocates, and may fail.
             lackOfMemory = why;
-            shelter.stop();
             dismissAll();
             report();
         }
@@ -626,7 +627,7 @@ public final class RunHost implements AutoCloseable {
         reportStandbys();
         launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         if (failure != null) {
-            network.toCoordinator(new Report.Failed(failure).toPacket());
+            network.toCoordinator(new Report.Failed(failure, failedForMemory).toPacket());
         } else if (lackOfMemory != null) {
             network.toCoordinator(lackOfMemoryReport().toPacket());
         } else if (lateReport != null && lateReport.epoch() > answeredEpoch) {
@@ -641,7 +642,6 @@ public final class RunHost implements AutoCloseable {
         return new Report.OutOfMemory(
                 outlook.standing().epoch(),
                 peopled.isEmpty() ? List.copyOf(recentShards) : peopled,
-                shelter.rivalry(),
                 Objects.requireNonNull(lackOfMemory));
     }
 

@@ -1,8 +1,6 @@
 package idem.engine.host;
 
 import idem.engine.ports.Room;
-import idem.engine.protocol.Report;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,10 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Shelter {
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
     private volatile Room room = Room.ENDLESS;
-    private boolean wasInUse;
-
-    /** How many other runs were to blame too when this one was stopped, or -1 until that has been asked. */
-    private int rivals = -1;
 
     void useRoom(Room nodesRoom) {
         room = nodesRoom;
@@ -42,22 +36,5 @@ final class Shelter {
     boolean mustGiveWay() {
         long ownBytes = sizeBytes();
         return room.neighbours().stream().allMatch(bytes -> bytes <= ownBytes) && room.isFull();
-    }
-
-    /** Hears that the run is about to be stopped here, for lack of memory. It allocates nothing. */
-    void stop() {
-        wasInUse = !runners.isEmpty();
-    }
-
-    /** Says what part other runs have in that. */
-    Report.Rivalry rivalry() {
-        List<Long> neighbours = room.neighbours();
-        if (rivals < 0) {
-            rivals = wasInUse || neighbours.stream().anyMatch(bytes -> bytes > 0) ? neighbours.size() : 0;
-        }
-        if (rivals == 0) {
-            return Report.Rivalry.NONE;
-        }
-        return neighbours.size() < rivals ? Report.Rivalry.EASED : Report.Rivalry.LASTING;
     }
 }

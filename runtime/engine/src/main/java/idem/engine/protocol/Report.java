@@ -105,17 +105,10 @@ public sealed interface Report {
      * @param epoch the latest that the host knew of
      * @param shards all that it has had since the last commit, which may still have taken up memory; empty ones only if all are
      */
-    record OutOfMemory(int epoch, List<Integer> shards, Rivalry rivalry, String why) implements Report {}
+    record OutOfMemory(int epoch, List<Integer> shards, String why) implements Report {}
 
-    /** Whether several runs filled a node between them, while it held shards in place of nodes that were away. */
-    enum Rivalry {
-        NONE,
-        LASTING,
-        /** One of the others has left the node since. */
-        EASED
-    }
-
-    record Failed(String why) implements Report {}
+    /** @param forMemory whether it ran out of memory where it had no shards */
+    record Failed(String why, boolean forMemory) implements Report {}
 
     /**
      * One shard's stored checkpoint, and what it shows.

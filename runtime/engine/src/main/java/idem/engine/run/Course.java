@@ -88,6 +88,14 @@ public record Course(
         return new Course(epoch + 1, epoch, slack, last, recoveries, rollbacks, ranMs + command.ranMs(), next);
     }
 
+    /** It abandons the open epoch, so nothing that the former owners proposed can take effect. */
+    Course withoutOwners() {
+        List<ShardRecord> next = shards.stream()
+                .map(shard -> new ShardRecord(Owner.NOBODY, shard.checkpoint()))
+                .toList();
+        return new Course(epoch + 1, committed, slackWords, ended, recoveries, rollbacks, ranMs, next);
+    }
+
     Course withoutShards() {
         return new Course(epoch, committed, slackWords, ended, recoveries, rollbacks, ranMs, List.of());
     }

@@ -56,6 +56,11 @@ public record RunState(
         return with(course, nextResults);
     }
 
+    /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
+    public RunState withoutOwners() {
+        return with(course.withoutOwners(), results);
+    }
+
     /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
     public RunState stoppedAs(RunState other) {
         return withResults(other.results).stop(other.phase, other.outcome, other.error);

@@ -157,7 +157,7 @@ public final class Checker {
     private void checkEnd(Listed last, Expected expected, List<Listed> listings) {
         long run = last.run();
         switch (last.phase()) {
-            case RUNNING -> breach(calmMs, Promise.CARRIES_ON, run, "did not end, though all faults had");
+            case RUNNING, QUEUED -> breach(calmMs, Promise.CARRIES_ON, run, "did not end, though all faults had");
             case CANCELLED -> {
                 if (only(CancelAsked.class, record).stream().noneMatch(asked -> asked.run() == run)) {
                     breach(calmMs, Promise.STOPPED_STAYS, run, "was cancelled, though nobody asked");

@@ -7,6 +7,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.trace.RunTrace;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long, RunTrace> traces) {
     private static final int MOST_NODES_LISTED = 12;
     private static final int MOST_STOPPED_RUNS_LISTED = 10;
+    private static final int MOST_QUEUED_RUNS_LISTED = 10;
     private static final int RESULTS_TRACED = 20;
 
     public String text() {
@@ -53,6 +55,17 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         stopped.stream()
                 .skip(Math.max(0, stopped.size() - MOST_STOPPED_RUNS_LISTED))
                 .forEach(run -> lines.add(line(run)));
+        List<RunStatus> queued = runs.stream()
+                .filter(RunStatus::isQueued)
+                .sorted(Comparator.comparingInt(RunStatus::placeInQueue))
+                .toList();
+        if (!queued.isEmpty()) {
+            lines.add("");
+        }
+        queued.stream().limit(MOST_QUEUED_RUNS_LISTED).forEach(run -> lines.add(line(run)));
+        if (queued.size() > MOST_QUEUED_RUNS_LISTED) {
+            lines.add("and " + (queued.size() - MOST_QUEUED_RUNS_LISTED) + " more in the queue");
+        }
         for (RunInspection run : inspection.runs()) {
             lines.add("");
             lines.addAll(new RunReport(run).lines());
@@ -73,22 +86,25 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
     }
 
     public static String line(RunStatus run) {
-        String progress = run.phase() == Phase.RUNNING
-                ? String.format(
-                        Locale.ROOT,
-                        "objects: %,d, requests: %,d, ",
-                        run.progress().objects(),
-                        run.progress().requests())
-                : "";
+        String progress = run.isQueued()
+                ? "place: " + run.placeInQueue() + ", "
+                : run.phase() == Phase.RUNNING
+                        ? String.format(
+                                Locale.ROOT,
+                                "objects: %,d, requests: %,d, ",
+                                run.progress().objects(),
+                                run.progress().requests())
+                        : "";
         return String.format(
                 Locale.ROOT,
-                "run %d, %s: %s (%sresults: %,d, recoveries: %d)%s",
+                "run %d, %s: %s (%sresults: %,d, recoveries: %d%s)%s",
                 run.id(),
-                Table.printable(run.origin().name()),
+                Table.printable(run.origin().title()),
                 word(run.verdict()),
                 progress,
                 run.results(),
                 run.recoveries(),
+                run.requeues() == 0 ? "" : ", stopped for lack of memory: " + run.requeues(),
                 run.error().isEmpty() ? "" : ": " + Table.printable(run.error()));
     }
 
@@ -96,8 +112,13 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         return new Json()
                 .put("run", run.id())
                 .put("identity", run.identity())
-                .put("name", run.origin().name())
+                .put("name", run.origin().title())
+                .put("program", run.origin().name())
+                .put("key", run.origin().booking().key())
+                .put("priority", run.origin().booking().priority())
                 .put("phase", word(run.verdict()))
+                .put("place_in_queue", run.isQueued() ? run.placeInQueue() : null)
+                .put("requeues", run.requeues())
                 .put("submitted_ms", run.origin().submittedAtMillis())
                 .put("objects", run.progress().objects())
                 .put("requests", run.progress().requests())

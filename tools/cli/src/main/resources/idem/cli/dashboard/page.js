@@ -5,7 +5,7 @@ const REFRESH_MS = 1000;
 const MOST_TABS = 12;
 const MOST_NODES_LISTED = 50;
 const MOST_OBJECTS_LISTED = 6;
-const PHASE_TONES = {running: 'accent', finished: 'good', failed: 'bad', cancelled: 'plain'};
+const PHASE_TONES = {queued: 'warn', running: 'accent', finished: 'good', failed: 'bad', cancelled: 'plain'};
 const HEALTH_TONES = {ok: 'good', draining: 'plain', suspected: 'bad', silent: 'bad'};
 const WAITS = {awaiting_future: ['accent', 'future'], awaiting_sender: ['plain', 'sender'],
   awaiting_credit: ['warn', 'credit'], halted: ['bad', 'halted']};
@@ -74,7 +74,8 @@ function showCluster(cluster, shown) {
 function showRun(run, {timeline, results, ending, error, number_in_doubt: numberInDoubt}, nowMs) {
   document.title = `${run.name} #${run.run} · Idem`;
   const troubles = run.troubles ?? ending?.troubles ?? [];
-  const summary = run.pace ?? (ending ? `the receipt is ${ending.receipt}` : run.error || 'what it had saved stays');
+  const summary = run.pace ?? (ending ? `the receipt is ${ending.receipt}` : run.place_in_queue
+      ? `it waits for room, at place ${run.place_in_queue}` : run.error || 'what it had saved stays');
   show('verdict',
       line(ending && troubles.length > 0 ? 'bad' : PHASE_TONES[run.phase], run.phase, summary),
       error && line('bad', 'incomplete', error),

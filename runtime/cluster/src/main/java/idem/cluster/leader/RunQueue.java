@@ -1,0 +1,190 @@
+package idem.cluster.leader;
+
+import idem.cluster.leader.AdmissionPolicy.Decision;
+import idem.cluster.leader.AdmissionPolicy.Overflow;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Ticket;
+import idem.cluster.protocol.Calls;
+import idem.engine.run.RunCommand;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the {@link AdmissionPolicy} its facts, and commits what it decides. The queue itself is in the ledger. A new leader
+ * only starts the clocks again. Only the control thread may call it.
+ */
+final class RunQueue {
+    private static final long DECIDE_EVERY_MS = 50;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RunQueue.class);
+
+    /** What this leader has seen of a run. */
+    private static final class Seen {
+        RunRecord run;
+        long sinceMs;
+
+        /** The tags of all that were on the nodes during its last attempt, or null if that began under another leader. */
+        @Nullable
+        Set<Long> company;
+
+        /** Why a node stopped its last attempt, or empty. */
+        String lackOfMemory = "";
+
+        Seen(RunRecord run, long sinceMs) {
+            this.run = run;
+            this.sinceMs = sinceMs;
+        }
+    }
+
+    private final Term term;
+    private final AwakeClock clock;
+    private final LoadSurvey survey;
+    private final Map<Long, Seen> byRun = new HashMap<>();
+    private final Map<Long, Integer> places = new HashMap<>();
+    private Set<Long> admittedTags = Set.of();
+    private long seenVersion = -1;
+    private long dueMs;
+    private boolean committing;
+
+    RunQueue(Term term, AwakeClock clock, Calls calls) {
+        this.term = term;
+        this.clock = clock;
+        survey = new LoadSurvey(calls, term.loop());
+    }
+
+    void tick(Ledger ledger) {
+        follow(ledger);
+        if (places.isEmpty()) {
+            survey.forget();
+        } else if (!admittedTags.isEmpty()) {
+            survey.askIfDue(ledger.roster(), () -> AdmissionPolicy.heapPercentOfInterest(facts()), clock.millis());
+        }
+        if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
+            dueMs = clock.millis() + DECIDE_EVERY_MS;
+            carryOut(AdmissionPolicy.decide(facts(), survey.load()));
+        }
+    }
+
+    /** Hears that an attempt at a run can't go on for lack of memory. */
+    void outOfMemory(long run, long tag, String why) {
+        follow(term.ledger());
+        Seen seen = byRun.get(run);
+        if (seen != null && seen.run.tag() == tag) {
+            seen.lackOfMemory = why;
+            dueMs = clock.millis();
+        }
+    }
+
+    /** Returns a run's place in the queue, from 1, or 0 if it is not there. */
+    int placeOf(RunRecord run, Ledger ledger) {
+        follow(ledger);
+        return run.isQueued() ? places.getOrDefault(run.id(), 1) : 0;
+    }
+
+    private void follow(Ledger ledger) {
+        if (ledger.version() <= seenVersion) {
+            return;
+        }
+        seenVersion = ledger.version();
+        List<RunRecord> runs = ledger.running().stream()
+                .filter(run -> run.origin().isOfThisBuild())
+                .toList();
+        Set<Long> admittedBefore = admittedTags;
+        admittedTags =
+                runs.stream().filter(RunRecord::isAdmitted).map(RunRecord::tag).collect(Collectors.toSet());
+        if (!admittedBefore.containsAll(admittedTags)) {
+            survey.forget();
+        }
+        if (!admittedBefore.equals(admittedTags)) {
+            dueMs = clock.millis();
+        }
+        byRun.keySet().retainAll(runs.stream().map(RunRecord::id).collect(Collectors.toSet()));
+        runs.forEach(this::see);
+        places.clear();
+        facts().stream()
+                .filter(run -> run.ticket().queued())
+                .sorted(AdmissionPolicy.QUEUE_ORDER)
+                .forEachOrdered(run -> places.put(run.id(), places.size() + 1));
+    }
+
+    private void see(RunRecord run) {
+        Seen seen = byRun.computeIfAbsent(run.id(), _ -> new Seen(run, clock.millis()));
+        Ticket before = seen.run.ticket();
+        Ticket now = run.ticket();
+        seen.run = run;
+        if (now.queued()) {
+            seen.sinceMs = now.equals(before) ? seen.sinceMs : clock.millis();
+            return;
+        }
+        if (before.queued() || before.attempt() != now.attempt()) {
+            seen.sinceMs = clock.millis();
+            seen.company = new HashSet<>();
+            seen.lackOfMemory = "";
+        }
+        if (seen.company != null) {
+            seen.company.addAll(admittedTags);
+            seen.company.remove(run.tag());
+            // One that has left is as good as any number of them.
+            if (!admittedTags.containsAll(seen.company)) {
+                seen.company = null;
+            }
+        }
+    }
+
+    private List<AdmissionPolicy.Run> facts() {
+        return byRun.values().stream()
+                .map(seen -> new AdmissionPolicy.Run(
+                        seen.run.id(),
+                        seen.run.origin().booking().priority(),
+                        seen.run.origin().codeSha256(),
+                        seen.run.ticket(),
+                        clock.millis() - seen.sinceMs,
+                        overflowOf(seen)))
+                .toList();
+    }
+
+    private Overflow overflowOf(Seen seen) {
+        if (seen.lackOfMemory.isEmpty()) {
+            return Overflow.NONE;
+        }
+        if (seen.run.isAdmitted()) {
+            return Overflow.REPORTED;
+        }
+        return seen.company != null && admittedTags.containsAll(seen.company) ? Overflow.WITNESSED : Overflow.NONE;
+    }
+
+    private void carryOut(Decision decision) {
+        switch (decision) {
+            case Decision.Fail(long run) ->
+                commit(new Entry.Advance(
+                        run, new RunCommand.Fail(Objects.requireNonNull(byRun.get(run)).lackOfMemory)));
+            case Decision.Reissue(List<Ticket.Change> changes) -> {
+                changes.stream()
+                        .filter(change -> change.to().attempt() > change.from().attempt())
+                        .forEach(change -> LOG.warn(
+                                "runs have filled a heap between them, so run {} goes back to {}",
+                                change.run(),
+                                change.to().queued() ? "the queue" : "its checkpoint"));
+                if (!changes.isEmpty()) {
+                    commit(new Entry.Reissue(changes));
+                }
+            }
+        }
+    }
+
+    /** One that fails is decided again. */
+    private void commit(Entry entry) {
+        committing = true;
+        var _ = term.commitLarge(entry).whenCompleteAsync((_, _) -> committing = false, term.loop());
+    }
+}

@@ -1,0 +1,12 @@
+package idem.cluster.ledger;
+
+/**
+ * What a submitter says about a run, none of which can change its results.
+ *
+ * @param name what to call it, or empty to call it after its program
+ * @param key which at most one of the cluster's runs has, or empty
+ * @param priority the highest leaves the queue first
+ */
+public record Booking(String name, String key, int priority) {
+    public static final Booking NONE = new Booking("", "", 0);
+}

@@ -1,0 +1,37 @@
+package idem.cluster.ledger;
+
+/**
+ * Where a run that has not stopped stands with the queue. No run ever has the same ticket twice.
+ *
+ * @param attempt how often it has been taken off the nodes for lack of memory. Packets name it, so each attempt has hosts and a
+ *     coordinator of its own.
+ * @param shared whether another run has been on the nodes during this attempt
+ * @param settleMs how long it may take to show how much memory it needs, or 0 unless its program has met with a full heap
+ */
+public record Ticket(boolean queued, int attempt, boolean shared, long settleMs) {
+    /** Of a run that was submitted to an idle cluster. */
+    public static final Ticket ALONE = new Ticket(false, 0, false, 0);
+
+    public static final Ticket QUEUED = new Ticket(true, 0, false, 0);
+
+    /** Replaces a run's ticket. */
+    public record Change(long run, Ticket from, Ticket to) {}
+
+    public boolean isHungry() {
+        return settleMs > 0;
+    }
+
+    /** Returns the ticket of this attempt while it runs, alone or with company. */
+    public Ticket admitted(boolean withCompany) {
+        return new Ticket(false, attempt, withCompany, settleMs);
+    }
+
+    /** Ends this attempt. The next is queued. */
+    public Ticket requeued() {
+        return new Ticket(true, attempt + 1, false, settleMs);
+    }
+
+    public Ticket settlingIn(long leastMs) {
+        return new Ticket(queued, attempt, shared, Math.max(settleMs, leastMs));
+    }
+}
