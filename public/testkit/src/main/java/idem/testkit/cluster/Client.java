@@ -71,11 +71,11 @@ final class Client {
     }
 
     void submit() {
-        submit("only", Booking.NONE, this::watch);
+        submit("only", "", Booking.NONE, this::watch);
     }
 
-    /** Submits a run of the program, and passes on its number. */
-    void submit(String identity, Booking booking, LongConsumer accepted) {
+    /** Submits a run of the program, and passes on its number. With another {@code code}, it passes for another program. */
+    void submit(String identity, String code, Booking booking, LongConsumer accepted) {
         Submission submission = world.layout.submission();
         List<CompletableFuture<BlobRef>> uploads = Stream.concat(
                         Stream.of(submission.plan()), submission.packsAndOriginals().stream())
@@ -86,7 +86,7 @@ final class Client {
                     List<BlobRef> stored =
                             uploads.stream().map(CompletableFuture::join).toList();
                     BlobRef plan = stored.getFirst();
-                    var origin = new Origin("simulated", plan, "", plan, "", Build.describe(), 0, booking);
+                    var origin = new Origin("simulated", plan, code, plan, "", Build.describe(), 0, booking);
                     RunState state = RunState.submitted(plan, stored.subList(1, stored.size()), submission.shards());
                     return ask(new Request.Submit(identity, origin, state), Reply.Admission.class);
                 })
@@ -95,7 +95,7 @@ final class Client {
                         case Reply.Submitted submitted -> accepted.accept(submitted.run());
                         case Reply.KeyTaken taken ->
                             world.breach(Promise.PROGRESS).accept(taken.why());
-                        case Reply.StoreAgain _ -> core.after(REFRESH, () -> submit(identity, booking, accepted));
+                        case Reply.StoreAgain _ -> core.after(REFRESH, () -> submit(identity, code, booking, accepted));
                     }
                 });
     }

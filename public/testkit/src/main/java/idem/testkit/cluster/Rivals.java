@@ -54,17 +54,18 @@ final class Rivals {
         unanswered = 0;
         for (int rival = dice.between(1, MOST_RIVALS); rival > 0; rival--) {
             var booking = new Booking("", "rival " + rival, dice.between(-1, 1));
-            submit(booking.key(), booking);
-            submit(booking.key() + " again", booking);
+            String code = dice.oneIn(2) ? "" : booking.key();
+            submit(booking.key(), code, booking);
+            submit(booking.key() + " again", code, booking);
         }
         fillSoon();
     }
 
-    private void submit(String identity, Booking booking) {
+    private void submit(String identity, String code, Booking booking) {
         unanswered++;
         world.timeline.after(
                 dice.upTo(Timeline.SECOND),
-                () -> client.submit(identity, booking, run -> {
+                () -> client.submit(identity, code, booking, run -> {
                     if (dice.oneIn(8)) {
                         world.timeline.after(dice.upTo(2 * Timeline.SECOND), () -> cancel(run));
                     } else {

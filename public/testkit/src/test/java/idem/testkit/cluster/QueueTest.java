@@ -19,11 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs that share whole simulated nodes. */
 class QueueTest {
-    private final Scene scene = new Scene(Periods.on(2, 400), 4, 1);
-    private final World world = scene.world;
+    private Scene scene;
+    private World world;
 
     @Test
     void theQueueKeepsItsOrderThroughAnElectionAndAPowerCutAndCanBeCancelledFrom() {
+        begin(150);
         world.heapPercentPerRun = 70;
         List<Long> begun = new ArrayList<>();
         world.history.observe(entry -> entry.ledger.running().stream()
@@ -54,6 +55,7 @@ class QueueTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void aRunThatIsCrowdedOutGoesOnFromItsCheckpoint(long stopped) {
+        begin(300);
         List<RunCommand.Cause> causes = new ArrayList<>();
         world.history.observe(entry -> {
             if (entry.change instanceof Entry.Advance(long _, RunCommand.Reassign reassign)) {
@@ -77,6 +79,7 @@ class QueueTest {
 
     @Test
     void aQueuedRunThatIsCancelledLeavesNoCheckpoints() {
+        begin(300);
         submit("second", Booking.NONE);
         scene.await("its checkpoint", 60, () -> run(2).state().committedEpoch() > 0);
         fillUntilQueued(2);
@@ -92,6 +95,7 @@ class QueueTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRunDoesNotFailOfWhatAnotherTakesWhileANodeIsAway(boolean nodeReturns) {
+        begin(300);
         world.heapPercentPerRun = 50;
         submit("second", Booking.NONE);
         scene.await("its checkpoint", 60, () -> run(2).state().committedEpoch() > 0);
@@ -114,6 +118,7 @@ class QueueTest {
 
     @Test
     void aRunThatKeepsFillingHeapsBesideOneThatHoldsNothingFails() {
+        begin(600);
         world.heapPercentPerRun = 0;
         submit("greedy", Booking.NONE);
         while (run(2).isRunning()) {
@@ -128,6 +133,7 @@ class QueueTest {
 
     @Test
     void aKeyMakesOneRunThoughItsLeaderDiesBeforeItCanAnswer() {
+        begin(150);
         var booking = new Booking("", "tonight", 0);
         Server leader = world.leader();
         world.history.observe(entry -> {
@@ -136,15 +142,21 @@ class QueueTest {
             }
         });
         List<Long> numbers = new ArrayList<>();
-        scene.simulation.client.submit("first try", booking, numbers::add);
+        scene.simulation.client.submit("first try", "", booking, numbers::add);
         scene.await("the leader's death", 30, () -> leader.node == null);
         assertThat(numbers).isEmpty();
 
-        scene.simulation.client.submit("second try", booking, numbers::add);
+        scene.simulation.client.submit("second try", "", booking, numbers::add);
         scene.await("both answers", 60, () -> numbers.size() == 2);
 
         assertThat(numbers).containsExactly(2L, 2L);
         assertThat(world.history.ledger().runs()).hasSize(2);
+    }
+
+    /** Starts run 1. Every run has so many periods. */
+    private void begin(int periods) {
+        scene = new Scene(Periods.on(2, periods), 4, 1);
+        world = scene.world;
     }
 
     private void fillUntilQueued(long stopped) {
@@ -164,7 +176,7 @@ class QueueTest {
 
     private void submit(String identity, Booking booking) {
         List<Long> numbers = new ArrayList<>();
-        scene.simulation.client.submit(identity, booking, numbers::add);
+        scene.simulation.client.submit(identity, identity, booking, numbers::add);
         scene.await("the submission", 30, () -> !numbers.isEmpty());
     }
 

@@ -1,5 +1,7 @@
 package idem.cluster.ledger;
 
+import idem.verifier.stored.Tag;
+
 /**
  * What a submitter says about a run, none of which can change its results.
  *
@@ -7,6 +9,7 @@ package idem.cluster.ledger;
  * @param key which at most one of the cluster's runs has, or empty
  * @param priority the highest leaves the queue first
  */
-public record Booking(String name, String key, int priority) {
+public record Booking(
+        @Tag(1) String name, @Tag(2) String key, @Tag(3) int priority) {
     public static final Booking NONE = new Booking("", "", 0);
 }

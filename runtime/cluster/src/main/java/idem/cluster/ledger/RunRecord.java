@@ -4,6 +4,7 @@ import idem.cluster.transport.RunTag;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.verifier.stored.Tag;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,15 +24,19 @@ import java.util.stream.Stream;
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
  */
 public record RunRecord(
-        long id,
-        String identity,
-        Origin origin,
-        RunState state,
-        boolean cutShort,
-        Set<String> unconfirmed,
-        Ticket ticket) {
+        @Tag(1) long id,
+        @Tag(2) String identity,
+        @Tag(3) Origin origin,
+        @Tag(4) RunState state,
+        @Tag(5) boolean cutShort,
+        @Tag(6) Set<String> unconfirmed,
+        @Tag(20) Ticket ticket) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
+
+    public RunRecord {
+        ticket = Objects.requireNonNullElse(ticket, Ticket.ALONE);
+    }
 
     static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
         Ticket ticket = alone ? Ticket.ALONE : Ticket.QUEUED;

@@ -1,5 +1,7 @@
 package idem.cluster.ledger;
 
+import idem.verifier.stored.Tag;
+
 /**
  * Where a run that has not stopped stands with the queue. No run ever has the same ticket twice.
  *
@@ -8,14 +10,19 @@ package idem.cluster.ledger;
  * @param shared whether another run has been on the nodes during this attempt
  * @param settleMs how long it may take to show how much memory it needs, or 0 unless its program has met with a full heap
  */
-public record Ticket(boolean queued, int attempt, boolean shared, long settleMs) {
+public record Ticket(
+        @Tag(1) boolean queued,
+        @Tag(2) int attempt,
+        @Tag(3) boolean shared,
+        @Tag(4) long settleMs) {
     /** Of a run that was submitted to an idle cluster. */
     public static final Ticket ALONE = new Ticket(false, 0, false, 0);
 
     public static final Ticket QUEUED = new Ticket(true, 0, false, 0);
 
     /** Replaces a run's ticket. */
-    public record Change(long run, Ticket from, Ticket to) {}
+    public record Change(
+            @Tag(1) long run, @Tag(2) Ticket from, @Tag(3) Ticket to) {}
 
     public boolean isHungry() {
         return settleMs > 0;

@@ -74,6 +74,28 @@ class MemoryGuardTest {
         }
     }
 
+    /** Works for a second or two on next to no memory, and then for as long again on 100 MiB. */
+    public static final class LateEater implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("sum");
+            wiring.create("eater", Task.class, () -> {
+                        List<long[]> kept = new ArrayList<>();
+                        long sum = 1;
+                        for (int step = 0; step < 4800; step++) {
+                            for (int i = 0; i < 400_000; i++) {
+                                sum = (sum ^ sum >>> 17) * 6364136223846793005L + 1;
+                            }
+                            if (step >= 2400 && kept.size() < 1600) {
+                                kept.add(new long[8192]);
+                            }
+                        }
+                        results.publish("sum", sum + " " + kept.size());
+                    })
+                    .start();
+        }
+    }
+
     /** It can't be stopped, since its loop is in the JDK. */
     @SuppressWarnings("JdkObsolete") // Its many small objects make each collection slow, and none fail outright.
     public static final class StreamHoarder implements Program {
@@ -124,6 +146,22 @@ class MemoryGuardTest {
                     .asString()
                     .isEqualTo("yes");
             assertThat(client.status().live()).map(NodeRecord::node).containsExactly(0);
+        }
+    }
+
+    @Test
+    void variantsThatFitOnlyOneAtATimeAllFinish() throws Exception {
+        try (var cluster = LocalCluster.start(
+                        1, NodeOptions.sharing(1).withCores(2).withHeapMiB(256));
+                var client = ClusterClient.connect(cluster.config())) {
+            CheckedProgram[] variants = new CheckedProgram[3];
+            Arrays.setAll(variants, _ -> Verifier.check(ProgramSource.ofClass(LateEater.class), MemoryInput.EMPTY));
+            List<Long> runs = Arrays.stream(variants)
+                    .map(variant -> client.submit("variant", variant, new byte[1], Map.of()))
+                    .toList();
+
+            assertThat(runs.stream().map(run -> client.await(run, _ -> {}, _ -> {})))
+                    .allSatisfy(end -> assertThat(end.verdict()).as(end.error()).isEqualTo(Phase.FINISHED));
         }
     }
 
