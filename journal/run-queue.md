@@ -49,3 +49,4 @@ Three one-core nodes on eight cores that other work also used, so the times are 
 | 200 runs of `small`, heaps of 1 GiB | the nodes restart without end | all finish in 111 s; no restart |
 | 20 variants of 200 MiB a node, heaps of 512 MiB | 20 fail | all finish in 74 s; 5 requeues |
 | 12 variants that take and drop 220 MiB in turn | not run | all finish in 91 s; 7 requeues |
+| 12 variants of 150 MiB a node | not run | all finish in 62 s; 3 requeues |

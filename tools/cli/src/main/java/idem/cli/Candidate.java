@@ -4,6 +4,7 @@ import idem.cli.manifest.Provenance;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Booking;
 import idem.cluster.store.Sha256;
+import idem.cluster.transport.Build;
 import idem.verifier.program.CheckedProgram;
 import java.util.Arrays;
 import java.util.Map;
@@ -34,6 +35,7 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, St
                 Sha256.of(jar),
                 Sha256.ofAll(program.classes().values()),
                 Runtime.version().toString(),
+                Build.describe(),
                 inputHashes);
     }
 

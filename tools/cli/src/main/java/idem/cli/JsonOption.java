@@ -1,6 +1,8 @@
 package idem.cli;
 
 import idem.cli.report.Json;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -14,8 +16,18 @@ final class JsonOption {
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean wanted;
 
+    private final Map<String, Object> added = new LinkedHashMap<>();
+    private String remarks = "";
+
+    /** Adds a fact to the summary that is printed later: as a field of the JSON, or at the end of the text's first line. */
+    void add(String name, Object value, String remark) {
+        added.put(name, value);
+        remarks += " [" + remark + "]";
+    }
+
     /** Prints the summary in the form that was asked for. */
     void print(String text, Json json) {
-        command.commandLine().getOut().println(wanted ? json.toString() : text);
+        added.forEach(json::put);
+        command.commandLine().getOut().println(wanted ? json.toString() : text.replaceFirst("(?m)$", remarks));
     }
 }

@@ -78,7 +78,7 @@ final class AdmissionPolicy {
 
     private AdmissionPolicy() {}
 
-    /** @param load null unless it was measured lately, and since the last change of a ticket */
+    /** Decides what to do now. The load is null unless it was measured lately, and since a run last started. */
     static Decision decide(List<Run> runs, @Nullable Load load) {
         List<Run> ranked = runs.stream().sorted(QUEUE_ORDER).toList();
         List<Run> running = ranked.stream().filter(run -> !run.ticket.queued()).toList();

@@ -107,7 +107,7 @@ public sealed interface Report {
      */
     record OutOfMemory(int epoch, List<Integer> shards, String why) implements Report {}
 
-    /** @param forMemory whether it ran out of memory where it had no shards */
+    /** The run can't go on here. It is {@code forMemory} if it ran out of that where it had no shards. */
     record Failed(String why, boolean forMemory) implements Report {}
 
     /**
