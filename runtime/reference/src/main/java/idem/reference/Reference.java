@@ -32,6 +32,7 @@ public final class Reference {
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
     private OptionalLong perturbation = OptionalLong.empty();
     private @Nullable Relief relief;
+    private volatile RequestTypes requestTypes = new RequestTypes();
 
     public Reference(CheckedProgram program) {
         this.program = program;
@@ -48,7 +49,16 @@ public final class Reference {
      * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
      */
     public Outcome run(ResultSink results) {
-        return new Run(program, results, perturbation, tracers, relief).toEnd();
+        var run = new Run(program, results, perturbation, tracers, relief);
+        requestTypes = run.requestTypes;
+        return run.toEnd();
+    }
+
+    /** Counts the requests that have been served so far. Any thread may ask. */
+    public long requestsServed() {
+        return requestTypes.servedByName().values().stream()
+                .mapToLong(count -> count)
+                .sum();
     }
 
     /** Delays objects at random and makes queues short, which must change nothing but the time that the run takes. */

@@ -16,7 +16,9 @@ final class CancelCommand extends ClientCommand {
 
     @Override
     int call(ClusterClient client) throws IOException {
-        long id = run.find(cluster.checkedStatus(client, run, stderr())).id();
+        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        long id = found.id();
+        json.nameRun(id, found.identity());
         client.cancel(id);
         RunStatus status = client.watch(id, 0, Duration.ZERO).status();
         json.print(StatusReport.line(status), StatusReport.json(status));

@@ -1,13 +1,16 @@
 package idem.cli;
 
 import idem.cli.manifest.Provenance;
+import idem.cli.report.ProgressLine;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Booking;
+import idem.cluster.ledger.InputHashes;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Build;
 import idem.verifier.program.CheckedProgram;
+import java.io.PrintWriter;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -16,8 +19,15 @@ import java.util.UUID;
  * @param jar empty for a bundled example, which its name identifies
  * @param checkNs how long it took to get this far, which counts as part of the submission
  */
-record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes, long checkNs) {
+record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes inputHashes, long checkNs) {
     static Candidate of(ProgramOptions options) {
+        try (var _ =
+                new ProgressLine(options.stderr(), () -> "checking " + options.name() + ", and reading its input")) {
+            return check(options);
+        }
+    }
+
+    private static Candidate check(ProgramOptions options) {
         long startNs = System.nanoTime();
         byte[] jar = options.jarBytes();
         CheckedProgram program = options.check();
@@ -36,15 +46,19 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Map<String, St
                 Sha256.ofAll(program.classes().values()),
                 Runtime.version().toString(),
                 Build.describe(),
-                inputHashes);
+                inputHashes.byName(),
+                inputHashes.settings());
     }
 
-    SubmittedRun submitTo(ClusterClient client, UUID identity, Booking booking) {
+    SubmittedRun submitTo(ClusterClient client, UUID identity, Booking booking, PrintWriter err) {
         long startNs = System.nanoTime() - checkNs;
-        long id = client.submit(identity, booking, name, program, jar, inputHashes);
+        long id;
+        try (var _ = new ProgressLine(err, () -> "handing " + name + " to the cluster")) {
+            id = client.submit(identity, booking, name, program, jar, inputHashes);
+        }
         String known = booking.key().isEmpty()
                 ? identity.toString()
                 : client.numbered(id).identity();
-        return new SubmittedRun(client, id, known, this, startNs);
+        return new SubmittedRun(client, id, known, name, () -> Optional.of(inputHashes), startNs);
     }
 }

@@ -38,10 +38,12 @@ final class ClusterOption {
         return status;
     }
 
-    /** Only warns, for a command that is about no one run. */
-    void warnOfForgotten(ClusterClient client, PrintWriter err) throws IOException {
+    /** Asks for the cluster's status and only warns, for a command that is about no one run. */
+    ClusterStatus warnOfForgotten(ClusterClient client, PrintWriter err) throws IOException {
         SubmissionLog submitted = new SubmissionLog(folder);
-        submitted.warnOfForgotten(client.status(), err);
+        ClusterStatus status = client.status();
+        submitted.warnOfForgotten(status, err);
+        return status;
     }
 
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
@@ -51,6 +53,7 @@ final class ClusterOption {
         try {
             KnownNodes known = KnownNodes.forCommand(folder, config);
             client.alsoAsk(Reach.find(config, known.all()), known.all());
+            client.whenLostAsk(known::allByNow);
             client.onStatus(known::learn);
             // A command may be given a run's identity, so RunOption judges the name.
             client.leaveDoubtsToCaller();

@@ -23,6 +23,10 @@ final class CommandException extends RuntimeException {
         return failure;
     }
 
+    static CommandException notOver(String message) {
+        return new CommandException(ExitCode.NOT_OVER, message);
+    }
+
     int exitCode() {
         return exitCode;
     }

@@ -53,7 +53,9 @@ final class Downloads implements AutoCloseable {
         CompletableFuture<?> download = CompletableFuture.runAsync(
                 () -> {
                     try {
-                        out.write(result.name(), fetch(result.blob()));
+                        if (!out.has(result.name())) {
+                            out.write(result.name(), fetch(result.blob()));
+                        }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }

@@ -62,7 +62,9 @@ final class Errors {
         CommandException error = explain(cause);
         say(err, String.valueOf(error.getMessage()));
         if (json) {
-            Json answer = new Json().put("error", error.getMessage()).put("exit_code", error.exitCode());
+            Json answer = JsonOption.withAdded(
+                    new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()),
+                    command.getCommandSpec());
             command.getOut()
                     .println(
                             cause instanceof UnconfirmedSubmissionException unconfirmed

@@ -20,7 +20,13 @@ import picocli.CommandLine.ScopeType;
         versionProvider = IdemCommand.Version.class,
         synopsisSubcommandLabel = "COMMAND",
         exitCodeListHeading = "Exit codes:%n",
-        exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"})
+        exitCodeList = {
+            "0:done",
+            "1:the run failed",
+            "2:bad usage or input",
+            "3:refused by the check",
+            "4:the run is not over yet"
+        })
 public final class IdemCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -30,6 +36,8 @@ public final class IdemCommand {
             ClusterCommand.class,
             NodeCommand.class,
             SubmitCommand.class,
+            WaitCommand.class,
+            RunsCommand.class,
             StatusCommand.class,
             TraceCommand.class,
             DashboardCommand.class,

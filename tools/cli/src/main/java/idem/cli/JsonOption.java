@@ -25,6 +25,22 @@ final class JsonOption {
         remarks += " [" + remark + "]";
     }
 
+    /** Has the JSON name this run, also if it is that of an error. */
+    void nameRun(long run, String identity) {
+        added.put("run", run);
+        added.put("identity", identity);
+    }
+
+    /** Returns the JSON of a command's error, with what the command had added to its summary by then. */
+    static Json withAdded(Json error, CommandSpec failed) {
+        for (CommandSpec mixin : failed.mixins().values()) {
+            if (mixin.userObject() instanceof JsonOption option) {
+                option.added.forEach(error::put);
+            }
+        }
+        return error;
+    }
+
     /** Prints the summary in the form that was asked for. */
     void print(String text, Json json) {
         added.forEach(json::put);

@@ -7,6 +7,7 @@ import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.BadSetupException;
+import idem.cluster.transport.Binding;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.FoundingRight;
@@ -41,8 +42,14 @@ final class NodeCommand extends Subcommand {
             names = "--address",
             required = true,
             paramLabel = "HOST:PORT",
-            description = "Where to listen, as the others reach it.")
+            description = "Where the others reach it. It listens there too, unless --bind is given.")
     private String address = "";
+
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST[:PORT]",
+            description = "Where to listen, such as 0.0.0.0, if the address is not one of this machine's own.")
+    private @Nullable String bind;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder for this node alone.")
     private Path data = Path.of("");
@@ -90,8 +97,11 @@ final class NodeCommand extends Subcommand {
 
     private NodeRunner start(ClusterConfig config) throws IOException {
         Address own = Address.parse(address);
-        NodeSettings settings =
-                new NodeSettings(config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true);
+        Binding binding = Binding.of(own, bind, config.founders());
+        binding.remark().ifPresent(remark -> Errors.warn(stderr(), remark));
+        NodeSettings settings = new NodeSettings(
+                        config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true)
+                .listeningAt(binding.local());
         if (found && !config.founders().contains(own)) {
             throw CommandException.badUsage(
                     own + " is not among the addresses given to `idem cluster init`; leave out --found to join");

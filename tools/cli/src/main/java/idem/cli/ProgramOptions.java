@@ -3,6 +3,7 @@ package idem.cli;
 import idem.api.Input;
 import idem.cli.manifest.HashedInput;
 import idem.cli.report.RefusalReport;
+import idem.cluster.ledger.InputHashes;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
@@ -10,9 +11,11 @@ import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Generator;
 import idem.workloads.Size;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code PROGRAM [--input DIR]}. The only way from these to something that can run is through the check. */
+/** {@code PROGRAM [--input DIR] [--set KEY=VALUE]}. The only way from these to something that can run is through the check. */
 final class ProgramOptions {
     /** Some commands check a program many times. */
     private final AtomicBoolean hasWarned = new AtomicBoolean();
@@ -51,13 +54,15 @@ final class ProgramOptions {
     @Option(
             names = "--set",
             paramLabel = "KEY=VALUE",
-            description = "A size of an example, in place of an input folder. docs/examples.md lists them.")
+            description =
+                    "Sets a row of the input's settings.csv, for this run only. docs/examples.md lists the examples' keys.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
     /** The folder is listed once, so that the wiring and the manifest have the same files. */
     private @Nullable Input listed;
 
     private @Nullable HashedInput hashed;
+    private @Nullable SettingsOverlay overlay;
 
     /** Returns these options as they could be typed again. */
     String asTyped() {
@@ -78,13 +83,12 @@ final class ProgramOptions {
         ProgramSource source = source();
         CheckedProgram checked;
         try {
-            checked = Verifier.check(source, hashed());
+            checked = Verifier.check(source, settings.isEmpty() ? hashed() : overlay());
         } finally {
             hashed().requireSteady();
         }
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
-            RefusalReport.printWarnings(
-                    checked.warnings(), command.commandLine().getErr());
+            RefusalReport.printWarnings(checked.warnings(), stderr());
         }
         return checked;
     }
@@ -94,9 +98,27 @@ final class ProgramOptions {
         return Examples.named(program).isPresent() ? new byte[0] : Setup.attempt(() -> Files.readAllBytes(jarFile()));
     }
 
-    /** Returns the SHA-256 of each input file, by its name. Every check, earlier or later, is given just those bytes. */
-    Map<String, String> inputHashes() {
-        return hashed().hashes();
+    /** Describes the input. Every check, earlier or later, is given just those bytes. */
+    InputHashes inputHashes() {
+        Map<String, String> ofFiles = hashed().hashes();
+        return settings.isEmpty()
+                ? new InputHashes(ofFiles)
+                : new InputHashes(
+                        overlay().hashes(ofFiles),
+                        settings.entrySet().stream()
+                                .map(setting -> setting.getKey() + "=" + setting.getValue())
+                                .toList());
+    }
+
+    /** Takes the settings of {@link InputHashes#settings} for {@code --set}, unless that was given. */
+    void setByDefault(List<String> recorded) {
+        if (settings.isEmpty()) {
+            recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
+        }
+    }
+
+    PrintWriter stderr() {
+        return command.commandLine().getErr();
     }
 
     /** Refuses a place for something that a run writes, if {@code verify} or the next run would take that for input. */
@@ -134,6 +156,13 @@ final class ProgramOptions {
         return hashed;
     }
 
+    private synchronized SettingsOverlay overlay() {
+        if (overlay == null) {
+            overlay = new SettingsOverlay(hashed(), settings);
+        }
+        return overlay;
+    }
+
     private synchronized Input listed() {
         if (listed == null) {
             listed = input();
@@ -142,18 +171,6 @@ final class ProgramOptions {
     }
 
     private Input input() {
-        if (!settings.isEmpty()) {
-            if (input != null) {
-                throw CommandException.badUsage("--set can't be used with --input; edit the folder's settings.csv");
-            }
-            if (program.endsWith("catloss")) {
-                throw CommandException.badUsage(
-                        "--set can't be used with catloss; write an input with `idem generate`, and edit its settings.csv");
-            }
-            StringBuilder rows = new StringBuilder("key,value\n");
-            settings.forEach((key, value) -> rows.append(key + "," + value + "\n"));
-            return MemoryInput.ofText(Map.of("settings.csv", rows.toString()));
-        }
         if (input != null) {
             return new FolderInput(input);
         }

@@ -54,9 +54,13 @@ final class ReferenceCommand extends Subcommand {
 
     private Outcome run(Reference reference) {
         manifest.prepare(out, program);
-        return (perturbation == null ? reference : reference.perturbed(perturbation)).run((name, content) -> {
-            out.write(name, content);
-            resultHashes.put(name, Sha256.of(content));
-        });
+        return ReferenceProgress.run(
+                perturbation == null ? reference : reference.perturbed(perturbation),
+                (name, content) -> {
+                    out.write(name, content);
+                    resultHashes.put(name, Sha256.of(content));
+                },
+                0,
+                stderr());
     }
 }

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,12 +192,7 @@ final class ResultsCommand extends Subcommand {
             if (outcome != null && account.isEmpty()) {
                 stderr().println("warning: the run's receipt was not found, so the manifest lacks it");
             }
-            return Manifest.of(
-                    identity,
-                    origin,
-                    inputs.map(InputHashes::byName).orElseGet(TreeMap::new),
-                    results,
-                    account.orElse(null));
+            return Manifest.of(identity, origin, inputs.orElse(InputHashes.NONE), results, account.orElse(null));
         });
     }
 

@@ -54,7 +54,8 @@ final class RunCommand extends Subcommand {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());
             UUID identity = UUID.randomUUID();
-            SubmittedRun run = candidate.submitTo(client, identity, Booking.NONE);
+            SubmittedRun run = candidate.submitTo(client, identity, Booking.NONE, stderr());
+            json.nameRun(run.id(), run.identity());
             cluster.keepFolder(true);
             lastWords.replace(
                     "interrupted; the results in " + out.folder() + " may be incomplete; " + wayBack(cluster));

@@ -71,6 +71,7 @@ final class StatusCommand extends ClientCommand {
                 .filter(other -> other.id() == id)
                 .findAny()
                 .orElseThrow();
+        json.nameRun(id, status.identity());
         var report = new StatusReport(inspection, List.of(status), traces(client, inspection));
         String text = report.text() + System.lineSeparator() + "  identity: " + status.identity();
         ending(client, status)
@@ -98,6 +99,7 @@ final class StatusCommand extends ClientCommand {
     }
 
     private void locate(ClusterClient client, RunStatus found, String name) {
+        json.nameRun(found.id(), found.identity());
         NodeRecord node = client.nodeOf(found.id(), name)
                 .orElseThrow(
                         () -> CommandException.runFailed("no node runs " + name + " now; " + StatusReport.line(found)));

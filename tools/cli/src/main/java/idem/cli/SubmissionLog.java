@@ -120,7 +120,7 @@ final class SubmissionLog {
 
     /** A folder that can't be written is no reason to fail a run. */
     void add(Submission run, PrintWriter err) {
-        if (Files.isWritable(Files.exists(file) ? file : file.resolveSibling("."))) {
+        if (!earlier.contains(run) && Files.isWritable(Files.exists(file) ? file : file.resolveSibling("."))) {
             try {
                 Files.writeString(
                         file, (torn ? "\n" : "") + run + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);

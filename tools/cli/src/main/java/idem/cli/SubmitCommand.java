@@ -39,7 +39,7 @@ final class SubmitCommand extends Subcommand {
     public Integer call() throws IOException, InterruptedException {
         if (detach && (out != null || manifest.isNamed())) {
             throw CommandException.badUsage(
-                    "--detach does not wait for results; fetch them later with `idem results` and its --out and --manifest");
+                    "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
         }
         Booking booking = options.booking();
         // The check takes a second or more, and so does finding the leader of a large cluster.
@@ -52,29 +52,32 @@ final class SubmitCommand extends Subcommand {
 
     private int submit(Candidate candidate, Booking booking, ClusterClient client) throws IOException {
         program.requireOutsideInput("--cluster", cluster.folder());
+        if (out != null && !booking.key().isEmpty()) {
+            out.mayHold(client.status().runs().stream()
+                    .filter(run -> run.origin().booking().hasKey(booking.key()))
+                    .flatMap(run -> client.results(run.id()).stream())
+                    .toList());
+        }
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
         submitted.passOverForgottenNumbers(client, stderr());
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
-            SubmittedRun run = candidate.submitTo(client, identity, booking);
-            lastWords.replace("run " + run.id() + " goes on; see `idem status`, `idem results` and `idem cancel`");
+            SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
+            lastWords.replace("run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`");
             submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
+            json.nameRun(run.id(), run.identity());
+            boolean isRetry = !run.identity().equals(identity.toString());
+            String news = candidate.name() + " is run " + run.id() + (isRetry ? ", which had that key already" : "");
             if (detach) {
-                json.print(
-                        Long.toString(run.id()), new Json().put("run", run.id()).put("identity", run.identity()));
-                if (stdout().checkError()) {
-                    stderr().println(candidate.name() + " is run " + run.id());
+                json.print(Long.toString(run.id()), new Json());
+                if (isRetry || stdout().checkError()) {
+                    stderr().println(news);
                 }
                 return ExitCode.DONE;
             }
-            stderr().println(candidate.name() + " is run " + run.id());
-            client.waitThroughOutages(why -> Errors.warn(stderr(), "still waiting for run " + run.id() + ": " + why));
-            return run.summary(run.follow(out, manifest, stderr()))
-                    .print(
-                            stderr(),
-                            json,
-                            out == null ? "the cluster" : out.folder().toString());
+            stderr().println(news);
+            return run.followAndReport(out, manifest, json, stderr());
         }
     }
 }

@@ -1,43 +1,83 @@
 package idem.cli;
 
 import idem.cli.manifest.Manifest;
-import idem.cli.report.ProgressBar;
+import idem.cli.report.ProgressLine;
+import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A run that this process has submitted, and can follow to its end. */
+/** A run that a cluster has accepted, and that this process can follow to its end. */
 final class SubmittedRun {
     private final ClusterClient client;
     private final long id;
     private final String identity;
     private final String name;
-    private final Map<String, String> inputHashes;
+    private final Supplier<Optional<InputHashes>> inputHashes;
     private final long startNs;
     private final List<SavedResult> saved = new ArrayList<>();
     private final AtomicBoolean hasWarned = new AtomicBoolean();
     private long endNs;
+    private @Nullable Duration timeout;
+    private volatile String news = "waiting for the cluster";
 
     /** How a run stopped. It has an outcome only if it went on to its end. */
     record End(RunStatus status, @Nullable Outcome outcome) {}
 
-    SubmittedRun(ClusterClient client, long id, String identity, Candidate candidate, long startNs) {
+    SubmittedRun(
+            ClusterClient client,
+            long id,
+            String identity,
+            String name,
+            Supplier<Optional<InputHashes>> inputHashes,
+            long startNs) {
         this.client = client;
         this.id = id;
         this.identity = identity;
-        this.name = candidate.name();
-        this.inputHashes = candidate.inputHashes();
+        this.name = name;
+        this.inputHashes = inputHashes;
         this.startNs = startNs;
+    }
+
+    /** Takes up a run that another process has submitted. Its time counts from now. */
+    static SubmittedRun found(ClusterClient client, RunStatus run) {
+        return new SubmittedRun(
+                client,
+                run.id(),
+                run.identity(),
+                run.origin().name(),
+                () -> client.fetchUnlessGone(run.origin().inputs()).map(StoredBlobs::inputHashes),
+                System.nanoTime());
+    }
+
+    /** Has {@link #follow} throw if the run is not over so long after this began to wait. */
+    void giveUpAfter(Duration time) {
+        timeout = time;
+    }
+
+    /** Follows the run through any outage, prints its summary, and returns the exit code. */
+    int followAndReport(@Nullable OutOption out, ManifestOption manifest, JsonOption json, PrintWriter err)
+            throws IOException {
+        client.waitThroughOutages(why -> {
+            throwIfOverdue(why);
+            Errors.warn(err, "still waiting for run " + id + ": " + why);
+        });
+        return summary(follow(out, manifest, err))
+                .print(err, json, out == null ? "the cluster" : out.folder().toString());
     }
 
     long id() {
@@ -54,7 +94,7 @@ final class SubmittedRun {
      */
     End follow(@Nullable OutOption out, ManifestOption manifest, PrintWriter err) throws IOException {
         RunStatus status;
-        try (ProgressBar bar = new ProgressBar(err, startNs);
+        try (var _ = new ProgressLine(err, () -> news);
                 Downloads downloads = new Downloads(client)) {
             status = client.await(
                     id,
@@ -66,7 +106,13 @@ final class SubmittedRun {
                             downloads.start(result, out, failure -> warnOnce(failure, err));
                         }
                     },
-                    bar::show);
+                    now -> {
+                        news = StatusReport.line(now);
+                        if (now.phase() == Phase.RUNNING) {
+                            throwIfOverdue(news);
+                        }
+                    });
+            news = StatusReport.line(status) + "; fetching its results";
             endNs = saved.isEmpty() ? System.nanoTime() : endNs;
             if (out != null) {
                 tryAgain(downloads, out);
@@ -75,7 +121,7 @@ final class SubmittedRun {
             }
         }
         Outcome outcome = status.phase() == Phase.FINISHED ? client.outcome(status) : null;
-        manifest.save(() -> Manifest.of(identity, status.origin(), inputHashes, saved, outcome));
+        manifest.save(() -> Manifest.of(identity, status.origin(), inputsOrWarn(err), saved, outcome));
         return new End(status, outcome);
     }
 
@@ -91,6 +137,19 @@ final class SubmittedRun {
             throw CommandException.runFailed("run " + id + " was cancelled" + kept);
         }
         return new Summary(name, outcome, status.results(), status.recoveries(), (endNs - startNs) / 1e9);
+    }
+
+    private void throwIfOverdue(String state) {
+        if (timeout != null && System.nanoTime() - startNs >= timeout.toNanos()) {
+            throw CommandException.notOver("stopped waiting after " + timeout.toSeconds() + " s; " + state);
+        }
+    }
+
+    private InputHashes inputsOrWarn(PrintWriter err) {
+        return inputHashes.get().orElseGet(() -> {
+            Errors.warn(err, "the hashes of the run's input were not found, so the manifest lacks them");
+            return InputHashes.NONE;
+        });
     }
 
     private void warnOnce(Throwable failure, PrintWriter err) {

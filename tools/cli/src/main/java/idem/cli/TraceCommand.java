@@ -39,6 +39,7 @@ final class TraceCommand extends ClientCommand {
     int call(ClusterClient client) throws IOException {
         ClusterStatus status = cluster.checkedStatus(client, run, stderr());
         RunStatus found = run.find(status);
+        json.nameRun(found.id(), found.identity());
         RunTrace trace = client.trace(found.id());
         if (trace.results().isEmpty()) {
             throw CommandException.runFailed("run " + found.id() + " has no trace, "

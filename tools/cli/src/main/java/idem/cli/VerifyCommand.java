@@ -9,7 +9,9 @@ import idem.cli.manifest.ProgramMatch;
 import idem.cli.manifest.Suspects;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
+import idem.cli.report.ProgressLine;
 import idem.cli.report.Table;
+import idem.cluster.ledger.InputHashes;
 import idem.cluster.store.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -76,7 +79,14 @@ final class VerifyCommand extends Subcommand {
     public Integer call() {
         Manifest recorded = manifest.load(results);
         // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
-        report(Hashes.differences("input file", recorded.provenance().inputs(), program.inputHashes(), "the input"));
+        List<String> settings = recorded.provenance().settings();
+        program.setByDefault(settings);
+        InputHashes given = program.inputHashes();
+        // A manifest of an earlier release names no settings.
+        if (!settings.isEmpty() && !Set.copyOf(settings).equals(Set.copyOf(given.settings()))) {
+            report(List.of("the run had the settings " + String.join(" ", settings) + ", and not those of --set"));
+        }
+        report(Hashes.differences("input file", recorded.provenance().inputs(), given.byName(), "the input"));
         if (results != null) {
             report(Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
         }
@@ -94,13 +104,19 @@ final class VerifyCommand extends Subcommand {
         fast.reportIn(json);
         json.print(
                 conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
-                verdict.put("notes", match.notes()).put("differences", differences));
+                verdict.put("identity", recorded.identity())
+                        .put("notes", match.notes())
+                        .put("differences", differences));
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 
     private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
         Map<String, String> published = new TreeMap<>();
-        Outcome outcome = Reference.run(checked, (name, content) -> published.put(name, Sha256.of(content)));
+        Outcome outcome = ReferenceProgress.run(
+                new Reference(checked),
+                (name, content) -> published.put(name, Sha256.of(content)),
+                saved.size(),
+                stderr());
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
         Account repeated = Account.of(outcome);
         report(Hashes.differences("result", saved, published, "the reference's run"));
@@ -168,14 +184,18 @@ final class VerifyCommand extends Subcommand {
                         setback -> Errors.warn(
                                 stderr(), "going on with the other objects, though " + setback.getMessage()));
         try {
-            var _ = reference.run((name, content) -> {
-                if (saved.containsKey(name)) {
-                    published.put(name, Sha256.of(content));
-                }
-                if (published.size() == saved.size()) {
-                    throw enough;
-                }
-            });
+            var _ = ReferenceProgress.run(
+                    reference,
+                    (name, content) -> {
+                        if (saved.containsKey(name)) {
+                            published.put(name, Sha256.of(content));
+                        }
+                        if (published.size() == saved.size()) {
+                            throw enough;
+                        }
+                    },
+                    saved.size(),
+                    stderr());
         } catch (RunAbortedException e) {
             // After an error of the machine's, results that match the record confirm it, but others prove nothing.
             if (!enough.equals(e.getCause()) && !published.equals(saved)) {
@@ -191,7 +211,11 @@ final class VerifyCommand extends Subcommand {
     /** Runs the reference once more, now that it is known which objects' requests are worth a look. */
     private void explain(Suspects suspects) {
         stderr().println("running the reference again, to trace the objects that differ (" + suspects.count() + ")");
-        Suspects.Finding finding = suspects.trace(new Reference(program.check()));
+        var reference = new Reference(program.check());
+        Suspects.Finding finding;
+        try (var _ = new ProgressLine(stderr(), () -> ReferenceProgress.served(reference))) {
+            finding = suspects.trace(reference);
+        }
         report(finding.describe());
         verdict.put("object", finding.first().object())
                 .put("first_request", finding.first().firstRequest())

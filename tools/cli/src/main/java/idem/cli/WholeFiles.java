@@ -58,6 +58,11 @@ final class WholeFiles {
         }
     }
 
+    /** Says whether a file's name is that of a draft, such as a process that was killed may have left. */
+    static boolean isDraft(String name) {
+        return name.startsWith(".idem-") && name.endsWith(".part");
+    }
+
     private static Path draftOf(Path file) {
         Path draft = file.resolveSibling(".idem-" + UUID.randomUUID() + ".part");
         draft.toFile().deleteOnExit();

@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,35 @@ class FindingTheClusterTest {
         while (!nodes.get(late).hasEverJoined()) {
             Thread.sleep(50);
         }
+    }
+
+    /** Its own copy of the folder hears nothing from the nodes. */
+    @Test
+    void aWaitingCommandFollowsItAsItsNodesAreReplaced() throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(4);
+        Address founder = addresses.getFirst();
+        ClusterConfig config = ClusterConfig.create(cluster(), List.of(founder), false);
+        Path copy = folder.resolve("copy");
+        Folders.copy(cluster(), copy);
+        start(config, List.of(founder), ClusterStatus::settled);
+        var waiting = CompletableFuture.supplyAsync(
+                () -> Invocation.of("submit", "rally", "--set", "rounds=1000000000", "--cluster", copy),
+                Thread.ofPlatform().daemon()::start);
+        while (!Files.exists(copy.resolve("submitted"))) {
+            Thread.sleep(50);
+        }
+        Thread.sleep(1000);
+
+        start(
+                config,
+                addresses.subList(1, 4),
+                status -> status.settled() && status.voters().size() >= 3);
+        Thread.sleep(2000);
+        nodes.get(founder).close();
+        Invocation cancel = Invocation.of("cancel", "--cluster", cluster());
+
+        assertThat(cancel.exitCode()).as(cancel.err()).isZero();
+        assertThat(waiting.get(60, TimeUnit.SECONDS).err()).contains("was cancelled");
     }
 
     /** A folder in the file's place keeps even root from writing it. */

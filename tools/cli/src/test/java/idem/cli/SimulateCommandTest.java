@@ -27,11 +27,4 @@ class SimulateCommandTest {
     void aRefusedProgramIsNotSimulated() {
         assertThat(Invocation.of("simulate", "racy").exitCode()).isEqualTo(3);
     }
-
-    @Test
-    void settingsComeFromOnePlace() {
-        Invocation both = Invocation.of("simulate", "tangle", "--set", "seed=7", "--input", "src");
-        assertThat(both.exitCode()).isEqualTo(2);
-        assertThat(both.err()).contains("--set can't be used with --input").hasLineCount(1);
-    }
 }

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +42,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -111,6 +111,11 @@ public final class ClusterClient implements AutoCloseable {
         line.alsoAsk(Stream.concat(Stream.of(answered), others.stream()).toList());
     }
 
+    /** While no leader can be found, also asks the nodes that {@code hints} then lists. */
+    public void whenLostAsk(Supplier<List<Address>> hints) {
+        line.whenLostAsk(hints);
+    }
+
     /** Tells a listener of every status that this client gets. */
     public void onStatus(Consumer<ClusterStatus> listener) {
         line.onStatus(listener);
@@ -143,7 +148,7 @@ public final class ClusterClient implements AutoCloseable {
      * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        return submit(UUID.randomUUID(), Booking.NONE, name, program, jar, inputHashes);
+        return submit(UUID.randomUUID(), Booking.NONE, name, program, jar, new InputHashes(inputHashes));
     }
 
     /**
@@ -153,19 +158,14 @@ public final class ClusterClient implements AutoCloseable {
      * @throws KeyTakenException if that run is of another program or input
      */
     public long submit(
-            UUID identity,
-            Booking booking,
-            String name,
-            CheckedProgram program,
-            byte[] jar,
-            Map<String, String> inputHashes) {
+            UUID identity, Booking booking, String name, CheckedProgram program, byte[] jar, InputHashes inputHashes) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
                 .toArray();
         Uploads uploads = new Uploads(blobs);
         uploads.start(jar);
-        byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
+        byte[] inputs = InputHashes.CODEC.encode(inputHashes);
         uploads.start(inputs);
         Submission submission =
                 Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
@@ -287,7 +287,7 @@ public final class ClusterClient implements AutoCloseable {
             if (known > 0 && wentBack) {
                 results.clear();
             } else if (results.size() >= page.status().results()) {
-                return new Reply.Watched(page.status(), List.copyOf(results.values()));
+                return new Reply.Watched(page.status(), List.copyOf(results.values()), page.voters());
             }
         }
     }
@@ -418,7 +418,9 @@ public final class ClusterClient implements AutoCloseable {
             }
             throw new ClusterException(refused.why());
         }
-        return (Reply.Watched) reply;
+        Reply.Watched news = (Reply.Watched) reply;
+        line.votersAre(news.voters());
+        return news;
     }
 
     private void refuseDoubtsAbout(RunStatus run) {

@@ -70,6 +70,11 @@ public final class KnownNodes {
                 .toList();
     }
 
+    /** Does the same, with what nodes and other commands have noted in the cluster's folder since. */
+    public List<Address> allByNow() {
+        return Stream.concat(read(file).stream(), all().stream()).distinct().toList();
+    }
+
     public synchronized void learn(ClusterStatus status) {
         Stream<Address> members = status.nodes().stream()
                 .filter(node -> !node.standing().isRetired())

@@ -17,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class LeaderLine {
     private static final Duration OVERDUE = Duration.ofMillis(300);
     private static final Reply SILENCE = new Reply.Redirect(null);
     private static final Duration PAUSE = Duration.ofMillis(25);
+    private static final Duration HINTS_EVERY = Duration.ofSeconds(2);
     /** How many of the first nodes an error describes. */
     private static final int MOST_NAMED = 7;
 
@@ -46,6 +49,8 @@ final class LeaderLine {
         throw new ClusterException(why);
     };
     private volatile Consumer<ClusterStatus> onStatus = _ -> {};
+    private volatile List<Address> voters = List.of();
+    private volatile Supplier<List<Address>> hints = List::of;
     private Era era = Era.FIRST;
 
     LeaderLine(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
@@ -72,9 +77,22 @@ final class LeaderLine {
     ClusterStatus status() {
         ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
         learn(status);
+        voters = status.voters();
         search.votersAre(status.voters());
         onStatus.accept(status);
         return status;
+    }
+
+    /** Hears who votes now. If that is news, other nodes may have come and gone too. */
+    void votersAre(List<Address> now) {
+        if (!now.equals(voters)) {
+            search.votersAre(now);
+            status();
+        }
+    }
+
+    void whenLostAsk(Supplier<List<Address>> source) {
+        hints = source;
     }
 
     void whenOverdue(Consumer<String> action) {
@@ -98,6 +116,7 @@ final class LeaderLine {
     Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
         AwakeDeadline deadline = new AwakeDeadline(patience);
         Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
+        AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);
         var answer = new CompletableFuture<Reply>();
         while (true) {
             Reply reply = attempt(request, held, deadline, expected, answer);
@@ -107,6 +126,10 @@ final class LeaderLine {
             }
             if (reply instanceof Reply.Refused) {
                 return reply;
+            }
+            if (reply.equals(SILENCE) && nextHints.hasPassed()) {
+                Optional.of(hints.get()).filter(nodes -> !nodes.isEmpty()).ifPresent(search::alsoAsk);
+                nextHints.restart();
             }
             if (deadline.hasPassed() && !(reply.equals(SILENCE) && comesLate(request, answer))) {
                 overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());

@@ -79,7 +79,7 @@ public final class Leadership implements Catalogue {
         this.queue = new RunQueue(term, clock, calls);
         this.coordinators = new Coordinators(term, custody, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, queue, coordinators, custody, ports);
+        this.runs = new RunDesk(term, clock, seats, queue, coordinators, custody, ports);
         this.recovery = new RecoveryDesk(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, custody, recovery);

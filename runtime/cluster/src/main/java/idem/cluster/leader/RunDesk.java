@@ -32,6 +32,7 @@ final class RunDesk {
 
     private final Term term;
     private final AwakeClock clock;
+    private final SeatKeeper seats;
     private final RunQueue queue;
     private final Coordinators coordinators;
     private final Custody custody;
@@ -41,11 +42,19 @@ final class RunDesk {
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
     private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
 
-    RunDesk(Term term, AwakeClock clock, RunQueue queue, Coordinators coordinators, Custody custody, RunPorts ports) {
+    RunDesk(
+            Term term,
+            AwakeClock clock,
+            SeatKeeper seats,
+            RunQueue queue,
+            Coordinators coordinators,
+            Custody custody,
+            RunPorts ports) {
         this.vetting = new Vetting(term, custody, ports);
         this.custody = custody;
         this.term = term;
         this.clock = clock;
+        this.seats = seats;
         this.queue = queue;
         this.coordinators = coordinators;
     }
@@ -181,7 +190,7 @@ final class RunDesk {
                         .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
                         .toList();
-        watcher.reply().complete(new Reply.Watched(status(run, ledger), news));
+        watcher.reply().complete(new Reply.Watched(status(run, ledger), news, seats.addresses()));
         return true;
     }
 

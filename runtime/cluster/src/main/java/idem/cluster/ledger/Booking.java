@@ -12,4 +12,9 @@ import idem.verifier.stored.Tag;
 public record Booking(
         @Tag(1) String name, @Tag(2) String key, @Tag(3) int priority) {
     public static final Booking NONE = new Booking("", "", 0);
+
+    /** No run has the empty key. */
+    public boolean hasKey(String other) {
+        return !key.isEmpty() && key.equals(other);
+    }
 }

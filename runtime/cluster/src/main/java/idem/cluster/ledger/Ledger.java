@@ -77,7 +77,8 @@ public record Ledger(
     public Optional<RunRecord> runFor(String identity, Origin origin) {
         return runWithIdentity(identity)
                 .or(() -> runs.stream()
-                        .filter(run -> run.origin().hasKeyOf(origin))
+                        .filter(run ->
+                                run.origin().booking().hasKey(origin.booking().key()))
                         .findFirst());
     }
 

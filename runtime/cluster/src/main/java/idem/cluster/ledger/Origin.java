@@ -52,10 +52,6 @@ public record Origin(
         return booking.name().isEmpty() ? name : booking.name();
     }
 
-    boolean hasKeyOf(Origin other) {
-        return !booking.key().isEmpty() && booking.key().equals(other.booking.key());
-    }
-
     /** Leaves out those that are unknown. */
     public Stream<BlobRef> blobs() {
         return Stream.of(jar, inputs).filter(Origin::isKnown);

@@ -93,6 +93,7 @@ public final class Node implements AutoCloseable {
             transport = Transport.listen(
                     settings.config().in(data.era()),
                     settings.address(),
+                    settings.local(),
                     threads,
                     settings.allowFaults(),
                     () -> data.identity().history() != 0);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowFaults whether it obeys requests to delay or cut its own links, as tests make
  * @param ownsProcess whether it may restart the process that it runs in
  * @param memory a folder that outlives the process and is never restored, or null if there is none; see {@link MemoFile}
+ * @param local where its socket listens; see {@link idem.cluster.transport.Binding}
  */
 public record NodeSettings(
         ClusterConfig config,
@@ -25,11 +26,24 @@ public record NodeSettings(
         int cores,
         boolean allowFaults,
         boolean ownsProcess,
-        @Nullable Path memory) {
+        @Nullable Path memory,
+        Address local) {
     public NodeSettings {
         if (cores < 1) {
             throw new IllegalArgumentException("a node needs at least one core, not " + cores);
         }
+    }
+
+    public NodeSettings(
+            ClusterConfig config,
+            Address address,
+            String machine,
+            Path data,
+            int cores,
+            boolean allowFaults,
+            boolean ownsProcess,
+            @Nullable Path memory) {
+        this(config, address, machine, data, cores, allowFaults, ownsProcess, memory, address);
     }
 
     /** A node that is a process of its own uses the machine's memory. */
@@ -50,6 +64,10 @@ public record NodeSettings(
                 allowFaults,
                 ownsProcess,
                 ownsProcess ? MemoFile.usualFolder() : null);
+    }
+
+    public NodeSettings listeningAt(Address other) {
+        return new NodeSettings(config, address, machine, data, cores, allowFaults, ownsProcess, memory, other);
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */

@@ -76,8 +76,8 @@ public sealed interface Reply {
     /** Too few machines hold these blobs of the submission, which may be made again once more do. */
     record StoreAgain(List<BlobRef> blobs) implements Admission {}
 
-    /** The results are those after the known ones, in the order saved; if there are very many, only the first of them. */
-    record Watched(RunStatus status, List<SavedResult> results) implements Reply {}
+    /** The results are those after the known ones, in the order saved; if there are very many, only the first of them. The voters let a waiting client follow the cluster as its nodes are replaced. */
+    record Watched(RunStatus status, List<SavedResult> results, List<Address> voters) implements Reply {}
 
     record Traced(RunTrace trace) implements Reply {}
 

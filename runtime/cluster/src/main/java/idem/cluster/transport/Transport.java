@@ -55,32 +55,46 @@ public final class Transport implements AutoCloseable {
     /** Opens a node's port. Until a service has a handler, its messages are dropped and its requests fail. */
     public static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults)
             throws IOException {
-        return listen(config, address, threads, allowFaults, () -> true);
+        return listen(
+                config, address, threads, allowFaults, Runtime.getRuntime().maxMemory());
     }
 
-    /** Does the same for a node whose greetings draw nobody into its era until it has joined a control group there. */
+    /** Does the same, with its socket at {@code local}, for a node whose greetings draw nobody into its era until it has joined a control group there. */
     public static Transport listen(
-            ClusterConfig config, Address address, int threads, boolean allowFaults, BooleanSupplier hasJoined)
+            ClusterConfig config,
+            Address address,
+            Address local,
+            int threads,
+            boolean allowFaults,
+            BooleanSupplier hasJoined)
             throws IOException {
         return listen(
-                config, address, threads, allowFaults, Runtime.getRuntime().maxMemory(), hasJoined);
+                config,
+                address,
+                local,
+                threads,
+                allowFaults,
+                Runtime.getRuntime().maxMemory(),
+                hasJoined);
     }
 
     /** Opens a node's port, with queues that suit a heap of {@code heapBytes}. */
     static Transport listen(ClusterConfig config, Address address, int threads, boolean allowFaults, long heapBytes)
             throws IOException {
-        return listen(config, address, threads, allowFaults, heapBytes, () -> true);
+        return listen(config, address, address, threads, allowFaults, heapBytes, () -> true);
     }
 
     private static Transport listen(
             ClusterConfig config,
             Address address,
+            Address local,
             int threads,
             boolean allowFaults,
             long heapBytes,
             BooleanSupplier hasJoined)
             throws IOException {
         config.checkAllowed(address);
+        config.checkAllowed(local);
         var links = new TcpLinks(config, address, threads, heapBytes);
         var transport = new Transport(links, config.era());
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
@@ -88,7 +102,7 @@ public final class Transport implements AutoCloseable {
             FaultInjection.serve(transport, links);
         }
         try {
-            links.listen(address, hasJoined);
+            links.listen(local, hasJoined);
         } catch (IOException e) {
             transport.close();
             throw e;

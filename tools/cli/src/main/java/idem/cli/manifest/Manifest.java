@@ -1,5 +1,6 @@
 package idem.cli.manifest;
 
+import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
@@ -27,11 +28,7 @@ public record Manifest(
 
     /** Describes a run by what a cluster keeps of it. */
     public static Manifest of(
-            String identity,
-            Origin origin,
-            Map<String, String> inputHashes,
-            List<SavedResult> saved,
-            @Nullable Outcome outcome) {
+            String identity, Origin origin, InputHashes inputs, List<SavedResult> saved, @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.blob().sha256()));
         return new Manifest(
@@ -42,7 +39,8 @@ public record Manifest(
                         origin.codeSha256(),
                         origin.jdk(),
                         origin.build(),
-                        inputHashes),
+                        inputs.byName(),
+                        inputs.settings()),
                 results,
                 outcome == null ? null : Account.of(outcome));
     }

@@ -9,9 +9,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 // UTF-8 lines in this order, with one space between fields. The last field is the rest of the line; in it, backslashes
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
 //   idem BUILD                               the rest of the line of `idem --version`; format 1 lacks it
+//   set KEY=VALUE                            for each `--set`, in order
 //   input SHA256 NAME                        for each input file
 //   result SHA256 NAME                       for each result
 //   receipt SHA256                           from here to the objects, only if the run finished
@@ -56,6 +59,7 @@ public final class ManifestText {
         lines.add("program " + from.jarSha256() + " " + from.codeSha256() + " " + escape(from.name()));
         lines.add("jdk " + escape(from.jdk()));
         lines.add("idem " + escape(from.build().replaceFirst("^" + IDEM, "")));
+        from.settings().forEach(setting -> lines.add("set " + escape(setting)));
         from.inputs().forEach((name, hash) -> lines.add("input " + hash + " " + escape(name)));
         manifest.results().forEach((name, hash) -> lines.add("result " + hash + " " + escape(name)));
         Account account = manifest.account();
@@ -102,12 +106,27 @@ public final class ManifestText {
         String[] program = take("program", 3);
         String jdk = take("jdk", 1)[0];
         String build = version.equals(WITHOUT_BUILD) ? "" : IDEM + take("idem", 1)[0];
-        Provenance provenance = new Provenance(program[2], program[0], program[1], jdk, build, hashes("input"));
+        List<String> settings = settings();
+        Provenance provenance =
+                new Provenance(program[2], program[0], program[1], jdk, build, hashes("input"), settings);
         Manifest manifest = new Manifest(identity, provenance, hashes("result"), isNext("receipt") ? account() : null);
         if (!lines.subList(read, lines.size()).equals(List.of("end"))) {
             throw invalid(read + 1, "expected the last line, \"end\"");
         }
         return manifest;
+    }
+
+    private List<String> settings() {
+        List<String> settings = new ArrayList<>();
+        Set<String> keys = new HashSet<>();
+        while (isNext("set")) {
+            String setting = take("set", 1)[0];
+            if (!keys.add(setting.substring(0, setting.indexOf('=')))) {
+                throw invalid(read, "a key is set twice");
+            }
+            settings.add(setting);
+        }
+        return settings;
     }
 
     private Account account() {

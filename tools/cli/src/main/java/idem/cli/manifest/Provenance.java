@@ -1,5 +1,6 @@
 package idem.cli.manifest;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,9 +11,16 @@ import java.util.TreeMap;
  * @param codeSha256 of the classes that passed the check
  * @param build the line of {@code idem --version}, or empty if the manifest is too old to have it
  * @param inputs the SHA-256 of each input file, by its name
+ * @param settings those of {@code --set}, each as {@code KEY=VALUE}, which are part of the file {@code settings.csv} among the inputs
  */
 public record Provenance(
-        String name, String jarSha256, String codeSha256, String jdk, String build, Map<String, String> inputs) {
+        String name,
+        String jarSha256,
+        String codeSha256,
+        String jdk,
+        String build,
+        Map<String, String> inputs,
+        List<String> settings) {
     public Provenance {
         inputs = new TreeMap<>(inputs);
     }

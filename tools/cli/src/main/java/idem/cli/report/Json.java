@@ -2,23 +2,24 @@ package idem.cli.report;
 
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON object that prints on one line, in ASCII, with its members in the order put. */
 public final class Json {
-    private final StringJoiner members = new StringJoiner(",", "{", "}");
+    private final Map<String, String> members = new LinkedHashMap<>();
 
-    /** Adds null, a boolean, a number, a {@code Json}, a collection or map of such, or anything else as its text. */
+    /** Adds or replaces a member: null, a boolean, a number, a {@code Json}, a collection or map of such, or anything else as its text. */
     public Json put(String name, @Nullable Object value) {
-        members.add(quote(name) + ":" + encode(value));
+        members.put(name, quote(name) + ":" + encode(value));
         return this;
     }
 
     @Override
     public String toString() {
-        return members.toString();
+        return "{" + String.join(",", members.values()) + "}";
     }
 
     private static String encode(@Nullable Object value) {

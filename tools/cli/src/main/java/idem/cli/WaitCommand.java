@@ -1,0 +1,63 @@
+package idem.cli;
+
+import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code idem wait}. */
+@Command(
+        name = "wait",
+        description =
+                "Wait for a run to end, as `idem submit` does, and exit as that would. Ctrl-C stops only the waiting.")
+final class WaitCommand extends ClientCommand {
+    @Mixin
+    private RunOption run = new RunOption();
+
+    @ArgGroup(exclusive = false)
+    private @Nullable OutOption out;
+
+    @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "Exit with 4 if the run is not over by then. It goes on.")
+    private @Nullable Integer timeoutS;
+
+    /** During an outage, the timeout is checked only each time that this runs out. */
+    @Override
+    Duration patience() {
+        return timeoutS == null ? super.patience() : StatusCommand.PATIENCE;
+    }
+
+    @Override
+    int call(ClusterClient client) throws IOException {
+        if (timeoutS != null && timeoutS < 0) {
+            throw CommandException.badUsage("--timeout takes 0 seconds or more, not " + timeoutS);
+        }
+        ClusterStatus known = cluster.checkedStatus(client, run, stderr());
+        RunStatus found = run.find(known);
+        json.nameRun(found.id(), found.identity());
+        if (out != null) {
+            out.mayHold(client.results(found.id()));
+        }
+        manifest.prepare(out);
+        SubmittedRun waited = SubmittedRun.found(client, found);
+        if (timeoutS != null) {
+            waited.giveUpAfter(Duration.ofSeconds(timeoutS));
+        }
+        int exitCode = waited.followAndReport(out, manifest, json, stderr());
+        Optional<String> doubt = known.doubtAboutResults(found);
+        doubt.ifPresent(why -> Errors.say(stderr(), why));
+        return doubt.isPresent() ? ExitCode.RUN_FAILED : exitCode;
+    }
+}

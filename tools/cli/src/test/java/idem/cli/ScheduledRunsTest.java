@@ -1,0 +1,134 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.node.Node;
+import idem.cluster.node.NodeRunner;
+import idem.cluster.node.NodeSettings;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands as a scheduler uses them: it retries, polls, and reads JSON. */
+@Timeout(240)
+class ScheduledRunsTest {
+    @TempDir
+    Path folder;
+
+    private NodeRunner node;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        List<Address> addresses = FreePorts.onLoopback(1);
+        ClusterConfig config = ClusterConfig.create(folder.resolve("cluster"), addresses, false);
+        Path data = folder.resolve("data");
+        Node.format(config, addresses.getFirst(), data);
+        node = NodeRunner.start(new NodeSettings(config, addresses.getFirst(), "only", data, 1, false, false));
+    }
+
+    @AfterEach
+    void stopNode() throws IOException {
+        node.close();
+    }
+
+    @Test
+    void aRetryFollowsTheFirstRunAndTopsUpItsFolder() throws IOException {
+        Path out = folder.resolve("out");
+        Object[] submit = {
+            "submit", "tally", "--set", "reports=3", "--key", "tonight", "--name", "Q3", "--out", out, "--json"
+        };
+        assertThat(idem(0, submit).out()).contains("\"run\":1,\"identity\":\"");
+        List<Path> results = filesIn(out);
+        String manifest = Files.readString(folder.resolve("out.manifest"));
+        Files.delete(results.getFirst());
+
+        Invocation retry = idem(0, submit);
+
+        assertThat(retry.err()).contains("is run 1, which had that key already");
+        assertThat(filesIn(out)).isEqualTo(results).hasSizeGreaterThan(1);
+        assertThat(folder.resolve("out.manifest")).hasContent(manifest);
+        assertThat(idem(2, "submit", "tally", "--set", "reports=4", "--key", "tonight")
+                        .err())
+                .contains("the key tonight belongs to run 1, which has another input");
+        assertThat(idem(2, "submit", "ring", "--key", "tonight").err()).contains("another program");
+        assertThat(idem(2, "submit", "hello", "--key", "").err()).contains("--key takes");
+        assertThat(idem(0, "runs").out().lines().skip(1))
+                .singleElement()
+                .asString()
+                .containsSubsequence("1", "Q3", "finished", "tonight");
+    }
+
+    @Test
+    void waitGivesWhatSubmitWouldHave() throws IOException {
+        idem(0, "submit", "tally", "--set", "reports=3", "--detach");
+        idem(0, "submit", "hello", "--detach", "--priority", -1);
+
+        assertThat(idem(0, "wait", 1, "--out", folder.resolve("out"), "--json").out())
+                .contains("\"succeeded\":true", "\"run\":1,");
+        assertThat(idem(0, "wait").out()).startsWith("hello is done");
+
+        assertThat(Files.readAllLines(folder.resolve("out.manifest"))).contains("set reports=3");
+        assertThat(Invocation.of("verify", "tally", "--out", folder.resolve("out"))
+                        .out())
+                .startsWith("identical");
+        assertThat(idem(0, "runs", "--name", "hell", "--json").out())
+                .contains("\"priority\":-1")
+                .doesNotContain("tally");
+    }
+
+    @Test
+    void aRunThatIsNotOverIsSaidNotToBe() {
+        idem(0, "submit", "rally", "--set", "rounds=1000000000", "--detach");
+
+        assertThat(idem(4, "wait", "--timeout", 0, "--json").out()).contains("\"exit_code\":4", "\"run\":1,");
+        assertThat(idem(0, "results", "--out", folder.resolve("out")).err()).contains("run 1 is not over");
+        assertThat(idem(0, "runs", "--phase", "queued,running").out()).contains("rally");
+        idem(0, "cancel");
+        assertThat(idem(0, "runs", "--phase", "queued,running").out()).startsWith("no runs");
+        assertThat(idem(1, "wait", "--json").out()).contains("was cancelled", "\"run\":1,");
+    }
+
+    @Test
+    void resultsTopsUpOnlyAFolderThatHasNothingButResultsOfTheRun() throws IOException {
+        Path out = folder.resolve("out");
+        idem(0, "submit", "tally", "--set", "reports=3", "--out", out);
+        List<Path> results = filesIn(out);
+        Files.delete(results.getFirst());
+        Path draft = Files.writeString(out.resolve(".idem-1.part"), "left by a kill");
+
+        assertThat(idem(0, "results", "--out", out).err()).isEmpty();
+
+        Files.delete(draft);
+        assertThat(filesIn(out)).isEqualTo(results);
+        byte[] altered = Files.readAllBytes(results.getLast());
+        altered[0] ^= 1;
+        Files.write(results.getLast(), altered);
+        assertThat(idem(2, "results", "--out", out).err())
+                .contains(results.getLast().getFileName() + " is not a result of this run");
+        assertThat(results.getLast()).hasBinaryContent(altered);
+    }
+
+    private Invocation idem(int exitCode, Object... words) {
+        Invocation done =
+                Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", folder.resolve("cluster")))
+                        .toArray());
+        assertThat(done.exitCode()).as(done.err()).isEqualTo(exitCode);
+        return done;
+    }
+
+    private static List<Path> filesIn(Path out) throws IOException {
+        try (Stream<Path> files = Files.list(out)) {
+            return files.sorted().toList();
+        }
+    }
+}
