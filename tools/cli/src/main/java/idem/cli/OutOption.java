@@ -89,6 +89,10 @@ final class OutOption {
         }
     }
 
+    int count() {
+        return written.size();
+    }
+
     Path folder() {
         return folder;
     }

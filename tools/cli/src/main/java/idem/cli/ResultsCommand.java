@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.manifest.Manifest;
 import idem.cli.report.Ending;
+import idem.cli.report.ProgressLine;
 import idem.cli.report.RecoveryReport;
 import idem.cli.report.ResultsReport;
 import idem.cli.report.StatusReport;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +81,27 @@ final class ResultsCommand extends Subcommand {
         if (!status.identity().equals(named.identity())) {
             throw CommandException.runFailed("the number " + named.id() + " has just gone to another run; try again");
         }
+        json.nameRun(status.id(), status.identity());
         List<SavedResult> results = listing.results();
+        if (out != null) {
+            out.mayHold(results);
+        }
         manifest.prepare(out);
-        List<String> missing = out == null ? List.of() : fetch(client, results, out);
-        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
-        missing.forEach(name -> remarks.put(name, ResultsReport.MISSING));
+        Set<String> unreachable = Set.copyOf(client.unreachable(status.id()));
+        if (out == null) {
+            unreachable.forEach(name -> remarks.put(name, ResultsReport.UNREACHABLE));
+        } else {
+            if (!unreachable.isEmpty()) {
+                Errors.warn(
+                        stderr(),
+                        unreachable.size() + " of the results have no copy on a live node;"
+                                + " waiting up to a minute for any that is down");
+            }
+            remarks.putAll(fetch(client, results, out));
+        }
+        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
         int exitCode = print(
                 new ResultsReport(
                         status.id(),
@@ -96,6 +112,12 @@ final class ResultsCommand extends Subcommand {
                         remarks),
                 outcomeIfAtHand(client, status),
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
+        if (out != null && status.phase() == Phase.RUNNING) {
+            Errors.warn(
+                    stderr(),
+                    "run " + status.id()
+                            + " is not over, so more results may come; fetch them with the same command, or with `idem wait`");
+        }
         Optional<String> doubt = known.doubtAboutResults(named);
         if (exitCode == ExitCode.DONE && doubt.isPresent()) {
             Errors.say(stderr(), doubt.get());
@@ -110,11 +132,10 @@ final class ResultsCommand extends Subcommand {
         if (!run.isGiven() && runs.size() > 1) {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));
         }
-        RunListing sure = found.listing();
-        RunListing listing = sure.withResults(
-                sure.confirmed(),
-                Stream.concat(sure.unconfirmed().stream(), found.strandedBeyond(sure).stream())
-                        .toList());
+        RunListing listing = found.listing();
+        if (out != null) {
+            out.mayHold(listing.results());
+        }
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));
@@ -123,7 +144,7 @@ final class ResultsCommand extends Subcommand {
             Optional<byte[]> content = folders.read(result.blob());
             if (content.isEmpty()) {
                 remarks.put(result.name(), ResultsReport.MISSING);
-            } else if (out != null) {
+            } else if (out != null && !out.has(result.name())) {
                 out.write(result.name(), content.get());
             }
         }
@@ -209,14 +230,15 @@ final class ResultsCommand extends Subcommand {
         return shortfall.isPresent() ? ExitCode.RUN_FAILED : ExitCode.DONE;
     }
 
-    /** Returns the names of those that no disk holds. */
-    private static List<String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
+    /** Returns a remark for each that could not be had, by its name. */
+    private Map<String, String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
             throws IOException {
-        try (Downloads downloads = new Downloads(client)) {
+        try (Downloads downloads = new Downloads(client);
+                var _ = new ProgressLine(stderr(), () -> "results fetched: " + out.count() + " of " + results.size())) {
             results.forEach(result -> downloads.start(result, out));
-            List<String> gone = downloads.awaitSurvivors();
+            Map<String, String> remarks = downloads.awaitSurvivors();
             out.finish();
-            return gone;
+            return remarks;
         }
     }
 }

@@ -74,7 +74,9 @@ class SlurmScriptTest {
         job.environment().put("SLURM_JOB_NODELIST", host);
         job.environment().put("CODE", Integer.toString(code));
         job.environment().put("WIPED", wiped ? "yes" : "");
-        assertThat(job.start().waitFor()).as(Files.readString(folder.resolve("log"))).isEqualTo(code);
+        assertThat(job.start().waitFor())
+                .as(Files.readString(folder.resolve("log")))
+                .isEqualTo(code);
         return Files.readAllLines(calls);
     }
 

@@ -36,6 +36,7 @@ final class RunDesk {
     private final RunQueue queue;
     private final Coordinators coordinators;
     private final Custody custody;
+    private final Confirmations confirmations;
     private final Vetting vetting;
     private final List<Watcher> watchers = new ArrayList<>();
 
@@ -49,7 +50,9 @@ final class RunDesk {
             RunQueue queue,
             Coordinators coordinators,
             Custody custody,
+            Confirmations confirmations,
             RunPorts ports) {
+        this.confirmations = confirmations;
         this.vetting = new Vetting(term, custody, ports);
         this.custody = custody;
         this.term = term;
@@ -190,7 +193,8 @@ final class RunDesk {
                         .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
                         .toList();
-        watcher.reply().complete(new Reply.Watched(status(run, ledger), news, seats.addresses()));
+        var reply = new Reply.Watched(status(run, ledger), news, seats.addresses());
+        var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
         return true;
     }
 

@@ -85,14 +85,14 @@ public sealed interface Reply {
 
     record Located(List<Integer> holders) implements Reply {}
 
+    record Unreachable(List<String> names) implements Reply {}
+
     record Listed(RunListing run) implements Reply {}
 
     record IndexUpdates(List<IndexUpdate> updates) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(Era era, int disk) implements Reply {}
-
-    record PastHistories(List<DiskHistory> histories) implements Reply {}
 
     record Intact(List<String> hashes) implements Reply {}
 
