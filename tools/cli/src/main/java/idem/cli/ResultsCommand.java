@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.manifest.Manifest;
 import idem.cli.report.Ending;
+import idem.cli.report.ProgressLine;
 import idem.cli.report.RecoveryReport;
 import idem.cli.report.ResultsReport;
 import idem.cli.report.StatusReport;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,11 @@ final class ResultsCommand extends Subcommand {
         if (!status.identity().equals(named.identity())) {
             throw CommandException.runFailed("the number " + named.id() + " has just gone to another run; try again");
         }
+        json.nameRun(status.id(), status.identity());
         List<SavedResult> results = listing.results();
+        if (out != null) {
+            out.mayHold(results);
+        }
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
@@ -108,6 +112,12 @@ final class ResultsCommand extends Subcommand {
                         remarks),
                 outcomeIfAtHand(client, status),
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
+        if (out != null && status.phase() == Phase.RUNNING) {
+            Errors.warn(
+                    stderr(),
+                    "run " + status.id()
+                            + " is not over, so more results may come; fetch them with the same command, or with `idem wait`");
+        }
         Optional<String> doubt = known.doubtAboutResults(named);
         if (exitCode == ExitCode.DONE && doubt.isPresent()) {
             Errors.say(stderr(), doubt.get());
@@ -123,6 +133,9 @@ final class ResultsCommand extends Subcommand {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));
         }
         RunListing listing = found.listing();
+        if (out != null) {
+            out.mayHold(listing.results());
+        }
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));
@@ -131,7 +144,7 @@ final class ResultsCommand extends Subcommand {
             Optional<byte[]> content = folders.read(result.blob());
             if (content.isEmpty()) {
                 remarks.put(result.name(), ResultsReport.MISSING);
-            } else if (out != null) {
+            } else if (out != null && !out.has(result.name())) {
                 out.write(result.name(), content.get());
             }
         }
@@ -200,12 +213,7 @@ final class ResultsCommand extends Subcommand {
             if (outcome != null && account.isEmpty()) {
                 stderr().println("warning: the run's receipt was not found, so the manifest lacks it");
             }
-            return Manifest.of(
-                    identity,
-                    origin,
-                    inputs.map(InputHashes::byName).orElseGet(TreeMap::new),
-                    results,
-                    account.orElse(null));
+            return Manifest.of(identity, origin, inputs.orElse(InputHashes.NONE), results, account.orElse(null));
         });
     }
 
@@ -223,9 +231,10 @@ final class ResultsCommand extends Subcommand {
     }
 
     /** Returns a remark for each that could not be had, by its name. */
-    private static Map<String, String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
+    private Map<String, String> fetch(ClusterClient client, List<SavedResult> results, OutOption out)
             throws IOException {
-        try (Downloads downloads = new Downloads(client)) {
+        try (Downloads downloads = new Downloads(client);
+                var _ = new ProgressLine(stderr(), () -> "results fetched: " + out.count() + " of " + results.size())) {
             results.forEach(result -> downloads.start(result, out));
             Map<String, String> remarks = downloads.awaitSurvivors();
             out.finish();

@@ -7,6 +7,7 @@ import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.api.spi.TableValues;
+import idem.verifier.outcome.Route;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
@@ -15,6 +16,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,17 +102,24 @@ public final class Values {
         }
     }
 
-    /** Writes a whole reply that says that its request threw. */
-    public void writeFailure(String type, String message, WordWriter out) {
+    /** Writes a whole reply that says that its request threw, and returns how many of its words belong in a history. */
+    public int writeFailure(RequestFailedException failure, String[] route, WordList out) {
         out.putInt(FAILURE);
-        out.putString(type);
-        out.putString(message);
+        out.putString(failure.type());
+        out.putString(failure.detail());
+        int wordsInHistory = out.size();
+        out.putInt(route.length);
+        Stream.of(route).forEach(out::putString);
+        return wordsInHistory;
     }
 
     /** Reads a whole reply whose tag is {@link #FAILURE}, starting at that tag. */
     public RequestFailedException readFailure(WordReader in) {
         in.take(1);
-        return new RequestFailedException(in.getString(), in.getString());
+        var failure = new RequestFailedException(in.getString(), in.getString());
+        String[] route = new String[in.getInt()];
+        Arrays.setAll(route, _ -> in.getString());
+        return Route.attach(failure, route);
     }
 
     /** {@return whether the value that starts with {@code tag} is the future of a request, in either form} */

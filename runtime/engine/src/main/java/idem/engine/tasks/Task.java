@@ -3,6 +3,7 @@ package idem.engine.tasks;
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
 import idem.engine.futures.FutureName;
+import idem.verifier.outcome.Trace;
 import org.jspecify.annotations.Nullable;
 
 /** One task, which is also the activity that its function runs as. */
@@ -21,6 +22,10 @@ class Task extends TaskActivity implements Comparable<Task> {
     /** Null unless it has been entered, and has not finished. */
     @Nullable
     Continuation frames;
+
+    /** Set when it throws, until its shard has taken note. */
+    @Nullable
+    Trace trace;
 
     boolean awaited;
     boolean finished;
