@@ -1,8 +1,5 @@
 package idem.cluster.transport;
 
-import idem.api.Program;
-import idem.engine.run.RunState;
-import idem.verifier.Verifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -24,10 +21,28 @@ import java.util.zip.ZipFile;
 /**
  * Names the code that this process runs, and the JDK's data. Another build may write other bytes, or read a checkpoint another way.
  *
- * <p>The hash is of the files of the four modules that take part in a run, whether they are in jars or in folders. It
+ * <p>The hash is of the files of the modules that take part in a run, and of the libraries that decide a table's bytes, whether they are in jars or in folders. It
  * guards against mistakes only, so it is made from the checksums that a jar already lists, without unpacking it.
  */
 public final class Build {
+    /** A file from each of those modules and libraries. They are not named by class, so that none is loaded for this. */
+    static final List<String> PARTS = List.of(
+            "idem/api/Program.class",
+            "idem/verifier/Verifier.class",
+            "idem/engine/run/RunState.class",
+            "idem/cluster/transport/Build.class",
+            "idem/codecs/LibraryCodecs.class",
+            "org/apache/parquet/column/Encoding.class",
+            "org/apache/parquet/column/values/bitpacking/Packer.class",
+            "org/apache/parquet/bytes/BytesInput.class",
+            "org/apache/parquet/format/Util.class",
+            "io/airlift/compress/Compressor.class",
+            "com/jcraft/jzlib/Deflater.class");
+
+    private static final String[] PACKAGES = {
+        "idem/", "org/apache/parquet/", "shaded/parquet/", "io/airlift/compress/", "com/jcraft/jzlib/"
+    };
+
     static final String JDK =
             Runtime.version().version().stream().map(String::valueOf).collect(Collectors.joining("."));
 
@@ -48,7 +63,13 @@ public final class Build {
 
     /** Hashes the whole of each module that holds one of {@code types}. */
     public static String hashOfModules(Class<?>... types) {
-        List<Path> places = Stream.of(types).map(Build::placeOf).toList();
+        return hashOfPlacesOf(Stream.of(types)
+                .map(type -> type.getName().replace('.', '/') + ".class")
+                .toList());
+    }
+
+    static String hashOfPlacesOf(List<String> files) {
+        List<Path> places = files.stream().map(Build::placeOf).toList();
         try {
             return hashOf(places);
         } catch (IOException e) {
@@ -66,7 +87,7 @@ public final class Build {
     }
 
     private static String identify() {
-        String hash = hashOfModules(Program.class, Verifier.class, RunState.class, Build.class);
+        String hash = hashOfPlacesOf(PARTS);
         try (InputStream version = Objects.requireNonNull(Build.class.getResourceAsStream("version"))) {
             return new String(version.readAllBytes(), StandardCharsets.UTF_8).strip() + "+" + hash;
         } catch (IOException e) {
@@ -75,9 +96,9 @@ public final class Build {
     }
 
     /** Asks the class path. A class from a cache names as its source the place where the cache was made. */
-    private static Path placeOf(Class<?> type) {
-        String file = type.getName().replace('.', '/') + ".class";
-        String url = Objects.requireNonNull(type.getResource("/" + file)).toString();
+    private static Path placeOf(String file) {
+        String url = Objects.requireNonNull(Build.class.getResource("/" + file), file)
+                .toString();
         String place = url.substring(0, url.length() - file.length());
         return Path.of(URI.create(place.replaceAll("^jar:|!/$", "")));
     }
@@ -106,6 +127,11 @@ public final class Build {
 
     /** Leaves out what only a jar has, such as its manifest. */
     private static long hashOfFile(String name, long crc) {
-        return name.startsWith("idem/") ? new SplittableRandom((long) name.hashCode() << 32 | crc).nextLong() : 0;
+        for (String known : PACKAGES) {
+            if (name.startsWith(known)) {
+                return new SplittableRandom((long) name.hashCode() << 32 | crc).nextLong();
+            }
+        }
+        return 0;
     }
 }

@@ -32,6 +32,15 @@ class BuildTest {
     }
 
     @Test
+    void theHashTakesInTheCodecsAndEachOfTheirLibraries() {
+        assertThat(Build.IDEM).endsWith("+" + Build.hashOfPlacesOf(Build.PARTS));
+        assertThat(Build.PARTS).contains("idem/codecs/LibraryCodecs.class");
+        assertThat(Build.PARTS.stream().map(part -> Build.hashOfPlacesOf(List.of(part))))
+                .doesNotHaveDuplicates()
+                .doesNotContain(Build.hashOfPlacesOf(List.of()));
+    }
+
+    @Test
     void aGreetingCarriesTheHash() throws IOException {
         Hello ours = Hello.of(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), Lane.BULK, new Peer(null, 1));
         String sameVersion = ours.build().replaceFirst("\\+\\p{XDigit}{12}$", "+000000000000");
