@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.idem</groupId>
   <artifactId>idem-parent</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
   <name>Idem</name>
   <description>Active objects on many machines, with the bytes that one machine would give.</description>
@@ -30,6 +30,8 @@
   </modules>
 
   <properties>
+    <!-- Idem's version. The other poms, the jars and the tarball all take it from here. -->
+    <revision>0.2.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
@@ -68,6 +70,7 @@
         <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
         <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
         <plugin><artifactId>maven-install-plugin</artifactId><version>3.2.0</version></plugin>
+        <plugin><artifactId>maven-deploy-plugin</artifactId><version>3.1.4</version></plugin>
         <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.11.0</version></plugin>
         <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
         <plugin>
@@ -119,12 +122,22 @@
         </plugins>
       </build>
     </profile>
-    <!-- Adds the sources and Javadoc that an IDE shows. Off by default, since only the installed API needs them; their cost
-         was not measured, and the journal has no entry on it. scripts/install turns this on. -->
+    <!-- Adds the sources and Javadoc that an IDE shows, and poms that stand alone, with the version spelled out. Off by default,
+         since only other projects need them; see journal/a-release.md. scripts/install and scripts/package turn this on. -->
     <profile>
-      <id>documented</id>
+      <id>published</id>
       <build>
         <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>flatten-maven-plugin</artifactId>
+            <version>1.8.0</version>
+            <configuration>
+              <flattenMode>oss</flattenMode>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+            <executions><execution><phase>process-resources</phase><goals><goal>flatten</goal></goals></execution></executions>
+          </plugin>
           <plugin>
             <artifactId>maven-source-plugin</artifactId>
             <version>3.4.0</version>

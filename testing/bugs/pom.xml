@@ -1,6 +1,6 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>0.1.0</version><relativePath>../..</relativePath></parent>
+  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>${revision}</version><relativePath>../..</relativePath></parent>
   <artifactId>idem-bugs</artifactId>
   <description>The mark of a test that shows an open bug. Only Idem's own tests use it.</description>
 

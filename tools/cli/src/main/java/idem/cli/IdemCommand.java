@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
 public final class IdemCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
+            NewCommand.class,
             CheckCommand.class,
             ReferenceCommand.class,
             RunCommand.class,

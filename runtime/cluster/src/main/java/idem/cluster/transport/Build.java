@@ -46,6 +46,11 @@ public final class Build {
         return "Idem " + IDEM + " on JDK " + JDK + " with " + DATA;
     }
 
+    /** Returns the release's number, such as {@code 1.2.3}. */
+    public static String version() {
+        return IDEM.substring(0, IDEM.lastIndexOf('+'));
+    }
+
     /** Hashes the whole of each module that holds one of {@code types}. */
     public static String hashOfModules(Class<?>... types) {
         List<Path> places = Stream.of(types).map(Build::placeOf).toList();
