@@ -5,6 +5,7 @@ import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.cli.report.Table;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.KeyTakenException;
 import idem.cluster.client.NoSuchObjectException;
 import idem.cluster.client.UnconfirmedSubmissionException;
 import idem.reference.RunAbortedException;
@@ -61,7 +62,9 @@ final class Errors {
         CommandException error = explain(cause);
         say(err, String.valueOf(error.getMessage()));
         if (json) {
-            Json answer = new Json().put("error", error.getMessage()).put("exit_code", error.exitCode());
+            Json answer = JsonOption.withAdded(
+                    new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()),
+                    command.getCommandSpec());
             command.getOut()
                     .println(
                             cause instanceof UnconfirmedSubmissionException unconfirmed
@@ -99,8 +102,11 @@ final class Errors {
     private static CommandException explain(Throwable cause) {
         return switch (cause) {
             case CommandException known -> known;
-            case InvalidInputException _, BadProgramException _, UnsuitableJvmException _, NoSuchObjectException _ ->
-                CommandException.badUsage(String.valueOf(cause.getMessage()));
+            case InvalidInputException _,
+                    BadProgramException _,
+                    UnsuitableJvmException _,
+                    NoSuchObjectException _,
+                    KeyTakenException _ -> CommandException.badUsage(String.valueOf(cause.getMessage()));
             case ClusterException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));
             case FileSystemException failure ->

@@ -20,7 +20,13 @@ import picocli.CommandLine.ScopeType;
         versionProvider = IdemCommand.Version.class,
         synopsisSubcommandLabel = "COMMAND",
         exitCodeListHeading = "Exit codes:%n",
-        exitCodeList = {"0:done", "1:the run failed", "2:bad usage or input", "3:refused by the check"})
+        exitCodeList = {
+            "0:done",
+            "1:the run failed",
+            "2:bad usage or input",
+            "3:refused by the check",
+            "4:the run is not over yet"
+        })
 public final class IdemCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -31,6 +37,8 @@ public final class IdemCommand {
             ClusterCommand.class,
             NodeCommand.class,
             SubmitCommand.class,
+            WaitCommand.class,
+            RunsCommand.class,
             StatusCommand.class,
             TraceCommand.class,
             DashboardCommand.class,
@@ -55,7 +63,6 @@ public final class IdemCommand {
 
     private IdemCommand() {}
 
-    /** Is asked only for {@code --version}, so that no other command pays for the hash. */
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
@@ -67,6 +74,8 @@ public final class IdemCommand {
         if (arguments.length > 0 && arguments[0].equals("node")) {
             LogBuffer.install();
         }
+        // Most commands need this, and it takes less time than parsing their options does.
+        Thread.ofPlatform().name("build").daemon().start(Build::describe);
         System.exit(execute(
                 // Not System.out, which would hide a failure to write.
                 new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
