@@ -21,6 +21,7 @@
     <module>runtime/reference</module>
     <module>runtime/engine</module>
     <module>runtime/cluster</module>
+    <module>public/oasis</module>
     <module>public/testkit</module>
     <module>tools/cli</module>
     <module>bench</module>
@@ -38,6 +39,7 @@
     <dependencies>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-oasis</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-corpus</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><version>${project.version}</version></dependency>

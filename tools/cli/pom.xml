@@ -10,6 +10,7 @@
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-oasis</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId></dependency>

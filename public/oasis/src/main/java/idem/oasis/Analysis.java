@@ -1,0 +1,22 @@
+package idem.oasis;
+
+import idem.oasis.financial.Programme;
+import idem.oasis.model.Portfolio;
+import idem.oasis.reports.SummarySet;
+import idem.oasis.sampling.Sampling;
+import java.util.List;
+
+/**
+ * All that an event's losses depend on, but its hazard.
+ *
+ * @param programmes none, or the policies and then each step of reinsurance
+ * @param columns how many of an event's columns are wanted, as {@link idem.oasis.model.Losses} numbers them
+ * @param streamed whether each item's ground-up losses are a result
+ */
+public record Analysis(
+        Portfolio portfolio,
+        Sampling sampling,
+        List<Programme> programmes,
+        List<SummarySet> summarySets,
+        int columns,
+        boolean streamed) {}

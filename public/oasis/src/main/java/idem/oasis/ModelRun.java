@@ -1,0 +1,199 @@
+package idem.oasis;
+
+import idem.api.InvalidInputException;
+import idem.api.Wiring;
+import idem.oasis.financial.Programme;
+import idem.oasis.model.Footprint;
+import idem.oasis.model.Hazard;
+import idem.oasis.model.Items;
+import idem.oasis.model.Losses;
+import idem.oasis.model.Portfolio;
+import idem.oasis.model.Timeline;
+import idem.oasis.model.Vulnerabilities;
+import idem.oasis.reports.OrdReport;
+import idem.oasis.reports.SummarySet;
+import idem.oasis.sampling.Sampling;
+import idem.oasis.tables.Folder;
+import idem.oasis.tables.Rows;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A model and a portfolio as Oasis lays them out for a run. It gives the ORD tables that {@code analysis_settings.json}
+ * asks for or, without that file, each item's ground-up losses.
+ */
+final class ModelRun {
+    static final String PORTFOLIO = "input/";
+    static final String RETURN_PERIODS = "return_period:i";
+
+    private static final String SETTINGS = "analysis_settings.json";
+    private static final List<String> OPTIONS = List.of(
+            "samples",
+            "random_generator",
+            "gul_alloc_rule",
+            "il_alloc_rule",
+            "effective_damageability",
+            "ignore_correlation",
+            "years");
+
+    private final Wiring wiring;
+    private final Folder folder;
+    private final Options options;
+    private final AnalysisSettings settings;
+    private final boolean streamed;
+    private final String model;
+
+    ModelRun(Wiring wiring, Folder folder) {
+        this.wiring = wiring;
+        this.folder = folder;
+        options = new Options(wiring.input(), OPTIONS);
+        String file = folder.hasFile(SETTINGS) ? SETTINGS : PORTFOLIO + SETTINGS;
+        streamed = !folder.hasFile(file);
+        settings = AnalysisSettings.read(
+                file, streamed ? JsonObject.empty(file) : JsonObject.parse(file, folder.bytes(file)));
+        if (!streamed && settings.requests().isEmpty()) {
+            throw new InvalidInputException(file, "asks for no results; set gul_output, il_output or ri_output");
+        }
+        String bins = folder.firstOf("static/damage_bin_dict", "model_data/damage_bin_dict", "model/damage_bin_dict");
+        model = bins.substring(0, bins.indexOf('/') + 1);
+    }
+
+    static double[] returnPeriods(Rows rows) {
+        List<Double> periods = new ArrayList<>();
+        while (rows.next()) {
+            periods.add(rows.number("return_period", Double.MAX_VALUE));
+            if (periods.getLast() < 1) {
+                throw rows.mustBe("return_period", "at least 1");
+            }
+        }
+        return periods.stream().mapToDouble(Double::doubleValue).toArray();
+    }
+
+    void wire(String harmless) {
+        Sampling sampling = options.sampling(settings.samples(), settings.threshold());
+        long[] eventIds = Footprint.eventIds(folder, table("events"));
+        Vulnerabilities vulnerabilities =
+                new Vulnerabilities(folder, model, model + settings.variantOf("vulnerability"), true);
+        Items items = Items.read(folder, PORTFOLIO, true, vulnerabilities::knows);
+        Portfolio portfolio = Portfolio.read(folder, PORTFOLIO, items, vulnerabilities, true);
+        List<String> directories = programmeDirectories();
+        List<Programme> programmes = directories.isEmpty()
+                ? List.of()
+                : Programme.policies(folder, PORTFOLIO, items, true, options.allocatesByGroundUp())
+                        .withReinsurance(folder, directories.subList(1, directories.size()));
+        List<SummarySet> sets = new ArrayList<>();
+        for (AnalysisSettings.Request request : settings.requests()) {
+            int stage =
+                    request.kind().equals("ri") ? programmes.size() : AnalysisSettings.KINDS.indexOf(request.kind());
+            sets.add(
+                    stage == 0
+                            ? summarySet(request, 0, PORTFOLIO, items.ids())
+                            : summarySet(
+                                    request,
+                                    stage,
+                                    directories.get(stage - 1),
+                                    programmes.get(stage - 1).outputIds()));
+        }
+        List<OrdReport> reports = reports(eventIds, items, sampling.samples(), sets);
+        List<Hazard> hazards =
+                Footprint.read(folder, model + settings.variantOf("footprint"), eventIds, portfolio.cellIds());
+        folder.refuseUnread(harmless + "|" + unwanted(directories.size()));
+
+        int columns = Losses.FIRST_SAMPLE + sampling.samples();
+        EventLoop loop =
+                new EventLoop(wiring, new Analysis(portfolio, sampling, programmes, sets, columns, streamed), hazards);
+        for (int set = 0; set < sets.size(); set++) {
+            loop.report(name(settings.requests().get(set)), set, reports.get(set));
+        }
+    }
+
+    /** Oasis copies some of a model's tables to the portfolio's folder for a run, and takes the variant out of their names. */
+    private String table(String name) {
+        return folder.firstOf(PORTFOLIO + name, model + settings.variantOf(name), PORTFOLIO + settings.variantOf(name));
+    }
+
+    /** {@return a pattern for the tables that the settings leave unused} */
+    private String unwanted(int programmes) {
+        String pattern = "(" + model + "|" + PORTFOLIO + ")(events|occurrence)(_\\w+)?";
+        for (String table : List.of("footprint", "vulnerability")) {
+            pattern += settings.variantOf(table).equals(table) ? "" : "|" + model + table + "(_\\w+)?";
+        }
+        pattern += programmes < 1 ? "|" + PORTFOLIO + "fm_\\w+" : "";
+        return pattern + (programmes < 2 ? "|" + PORTFOLIO + "RI_\\d+/.*" : "");
+    }
+
+    private List<String> programmeDirectories() {
+        List<String> kinds =
+                settings.requests().stream().map(AnalysisSettings.Request::kind).toList();
+        List<String> directories = new ArrayList<>();
+        if (kinds.contains("il") || kinds.contains("ri")) {
+            directories.add(PORTFOLIO);
+        }
+        if (kinds.contains("ri")) {
+            directories.addAll(Programme.reinsuranceDirectories(folder, PORTFOLIO));
+            if (directories.size() == 1) {
+                throw new InvalidInputException(
+                        settings.file(), "ri_output is true, but there is no " + PORTFOLIO + "RI_1/");
+            }
+        }
+        return directories;
+    }
+
+    private SummarySet summarySet(AnalysisSettings.Request request, int stage, String directory, long[] ids) {
+        String prefix = directory + (stage == 0 ? "gul" : "fm");
+        String table = stage < 2
+                ? prefix + "summaryxref"
+                : folder.firstOf(directory + "risummaryxref", prefix + "summaryxref");
+        SummarySet set = request.grouped() || folder.has(table)
+                ? SummarySet.read(folder, table, request.setId(), stage, ids)
+                : SummarySet.whole(stage, ids.length);
+        return stage < 2 && request.wants("elt_sample") && folder.has(prefix + "_summary_map")
+                ? set.withRisks(folder.openText(prefix + "_summary_map"), ids)
+                : set;
+    }
+
+    private List<OrdReport> reports(long[] eventIds, Items items, int samples, List<SummarySet> sets) {
+        Timeline timeline = wanted("(plt|alt|ept|psept)_.*")
+                ? Timeline.read(folder, table("occurrence"), eventIds, options.years(0), wanted("plt_.*"))
+                : new Timeline(1, List.of());
+        double[] quantiles = wanted(".*_quantile") ? quantiles() : new double[0];
+        double value = 0;
+        for (int item = 0; item < items.size(); item++) {
+            value += item > 0 && items.coverages()[item] == items.coverages()[item - 1] ? 0 : items.values()[item];
+        }
+        List<OrdReport> reports = new ArrayList<>();
+        for (AnalysisSettings.Request request : settings.requests()) {
+            boolean listed = request.wants("return_period_file") && request.wants("(ps)?ept_.*");
+            boolean whole = !request.grouped() && sets.get(reports.size()).summaryIds().length == 1;
+            reports.add(new OrdReport(
+                    name(request) + "_",
+                    request.flags(),
+                    samples,
+                    timeline,
+                    listed
+                            ? returnPeriods(folder.open(table("returnperiods"), RETURN_PERIODS)
+                                    .filled())
+                            : new double[0],
+                    quantiles,
+                    whole ? value : Double.NaN));
+        }
+        return reports;
+    }
+
+    private boolean wanted(String flags) {
+        return settings.requests().stream().anyMatch(request -> request.wants(flags));
+    }
+
+    private double[] quantiles() {
+        List<Double> quantiles = new ArrayList<>();
+        Rows rows = folder.open(table("quantile"), "quantile:f").filled();
+        while (rows.next()) {
+            quantiles.add(rows.number("quantile", 1));
+        }
+        return quantiles.stream().mapToDouble(Double::doubleValue).toArray();
+    }
+
+    private static String name(AnalysisSettings.Request request) {
+        return request.kind() + "_S" + request.setId();
+    }
+}

@@ -1,0 +1,34 @@
+package idem.oasis;
+
+import idem.api.InvalidInputException;
+import idem.api.Program;
+import idem.api.Wiring;
+import idem.oasis.tables.Folder;
+import java.util.List;
+
+/** Takes one of three kinds of folder, which {@code docs/oasis.md} describes. */
+public final class Oasis implements Program {
+    /** These tables describe the others, went into making them, or are results. Reports read some of them if they need to. */
+    private static final String HARMLESS = "settings|(.*/)?(expected|output)/.*|(.*/)?("
+            + "(intensity_bin|areaperil|area_peril|vulnerability)_dict|quantile|returnperiods|correlations|fm_xref"
+            + "|(gul|fm|ri|rl)summaryxref|(gul|fm)_summary_map|\\w+_summary-info|account|location|ri_info|ri_scope"
+            + "|keys|keys-errors)";
+
+    @Override
+    public void wire(Wiring wiring) {
+        List<String> files = wiring.input().files();
+        boolean means = files.stream().anyMatch(file -> file.startsWith(MeanRun.PORTFOLIO));
+        Folder folder = new Folder(wiring.input(), !means);
+        if (means) {
+            MeanRun.wire(wiring, folder, HARMLESS);
+        } else if (folder.has(GivenLossRun.LOSSES)) {
+            GivenLossRun.wire(wiring, folder, HARMLESS);
+        } else if (files.stream().anyMatch(file -> file.startsWith(ModelRun.PORTFOLIO))) {
+            new ModelRun(wiring, folder).wire(HARMLESS);
+        } else {
+            throw new InvalidInputException(
+                    ModelRun.PORTFOLIO,
+                    "there is no such folder; give --input one that has static/ and input/, as docs/oasis.md describes");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package idem.oasis;
+
+import idem.api.Csv;
+import idem.api.Input;
+import idem.api.InvalidInputException;
+import idem.oasis.sampling.PerilRule;
+import idem.oasis.sampling.Sampling;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What Oasis takes on its command lines. Here it is in an optional {@code settings.csv}, with the columns {@code key,value}. */
+final class Options {
+    private static final String FILE = "settings.csv";
+
+    private final Map<String, Long> values = new HashMap<>();
+
+    /** Reads the file, which may set any of {@code keys} to a whole number. */
+    Options(Input input, List<String> keys) {
+        if (!input.files().contains(FILE) && !input.files().contains(FILE + ".gz")) {
+            return;
+        }
+        Csv rows = Csv.open(input, FILE, "key", "value");
+        while (rows.next()) {
+            if (!keys.contains(rows.text("key"))) {
+                throw rows.mustBe("key", "one of " + String.join(", ", keys));
+            }
+            if (values.put(rows.text("key"), rows.longInteger("value")) != null) {
+                throw rows.invalid(rows.text("key") + " is set twice");
+            }
+        }
+    }
+
+    int get(String key, int min, int max, int byDefault) {
+        Long value = values.get(key);
+        if (value != null && (value < min || value > max)) {
+            throw new InvalidInputException(FILE, key + " must be from " + min + " to " + max);
+        }
+        return value == null ? byDefault : value.intValue();
+    }
+
+    /** {@return how many periods the occurrences cover} */
+    int years(int byDefault) {
+        return get("years", 2, Integer.MAX_VALUE, byDefault);
+    }
+
+    boolean allocatesByGroundUp() {
+        return get("il_alloc_rule", 1, 3, 2) == 1;
+    }
+
+    Sampling sampling(int samples, double threshold) {
+        return new Sampling(
+                get("samples", 0, Sampling.MAX_SAMPLES, samples),
+                Sampling.Generator.values()[get("random_generator", 0, 2, 2)],
+                PerilRule.values()[get("gul_alloc_rule", 0, 3, 1)],
+                get("effective_damageability", 0, 1, 0) == 1,
+                get("ignore_correlation", 0, 1, 0) == 0,
+                threshold,
+                true);
+    }
+}

@@ -1,0 +1,40 @@
+package idem.oasis.financial;
+
+/**
+ * One step of a step policy, which pays when the loss is in a range of the insured value.
+ *
+ * @param payout a part of whatever {@code basis} names
+ * @param extraExpense a part of the payout that is paid on top, up to {@code extraExpenseLimit}
+ * @param debrisRemoval a part of both that is paid on top again
+ */
+public record Step(
+        double triggerStart,
+        double triggerEnd,
+        double payout,
+        Basis basis,
+        double deductible,
+        double limit,
+        double extraExpense,
+        double extraExpenseLimit,
+        double debrisRemoval) {
+    /** What a payout is measured in. */
+    public enum Basis {
+        VALUE,
+        LOSS,
+        AMOUNT
+    }
+
+    double pay(double loss, double value) {
+        // As floats, so that a loss of exactly the trigger, such as 0.3 of the value, is not a rounding error short of
+        // it.
+        float rounded = (float) loss;
+        if (loss == 0
+                || rounded < (float) (triggerStart * value)
+                || (triggerEnd < 1 && rounded >= (float) (triggerEnd * value))) {
+            return 0;
+        }
+        double measure = basis == Basis.VALUE ? value : basis == Basis.LOSS ? loss : 1;
+        double paid = Math.clamp(payout * measure - deductible, 0, limit);
+        return (paid + Math.min(paid * extraExpense, extraExpenseLimit)) * (1 + debrisRemoval);
+    }
+}

@@ -1,0 +1,115 @@
+package idem.oasis.model;
+
+import idem.oasis.tables.BinaryRows;
+import idem.oasis.tables.Distributions;
+import idem.oasis.tables.Folder;
+import idem.oasis.tables.Rows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+//   footprint.bin   bins:i flags:i | for each event, rows of areaperil_id:u intensity_bin_id:i probability:f
+//   footprint.idx   for each event, event_id:i offset:l size:l
+//
+// In footprint.bin.z each event's rows are a zlib stream, and if flags has bit 1 set, footprint.idx.z adds
+// unzipped_size:l.
+/** Reads where the events strike. */
+public final class Footprint {
+    private static final String ROW = "areaperil_id:u intensity_bin_id:i probability:f";
+    private static final String INDEX = "event_id:i offset:l size:l";
+
+    private record Hit(long cellId, int cell, int intensity, double probability) {}
+
+    private final Map<Long, Integer> events;
+    private final Map<Long, Integer> cells;
+    private final Map<Integer, List<Hit>> pending = new TreeMap<>();
+    private final List<Hazard> hazards = new ArrayList<>();
+    private final long[] eventIds;
+
+    private Footprint(long[] eventIds, long[] cellIds) {
+        this.eventIds = eventIds;
+        events = Items.positions(eventIds);
+        cells = Items.positions(cellIds);
+    }
+
+    /** {@return the ids of the events to be run, in the table's order} */
+    public static long[] eventIds(Folder folder, String table) {
+        Map<Long, Boolean> ids = new LinkedHashMap<>();
+        Rows rows = folder.open(table, "event_id:i").filled();
+        while (rows.next()) {
+            rows.define(ids, "event_id", true);
+        }
+        return ids.keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** {@return the hazard of each event that strikes one of the cells, in the events' order} */
+    public static List<Hazard> read(Folder folder, String table, long[] eventIds, long[] cellIds) {
+        Footprint footprint = new Footprint(eventIds, cellIds);
+        if (folder.takes(table, ".bin")) {
+            footprint.readIndexed(folder, table);
+        } else {
+            footprint.readText(folder.openText(table).filled());
+        }
+        footprint.hazards.sort(Comparator.comparingInt(Hazard::event));
+        return footprint.hazards;
+    }
+
+    private void readText(Rows rows) {
+        String intensity = rows.either("intensity_bin_id", "intensity_bin_index");
+        Distributions distributions = new Distributions(rows, "event_id", "areaperil_id", intensity);
+        while (rows.next()) {
+            add(rows, rows.longInteger("event_id"), intensity, distributions);
+        }
+        finish(distributions);
+    }
+
+    private void readIndexed(Folder folder, String table) {
+        byte[] bytes = folder.bytes(table + ".bin");
+        byte[] indexBytes = folder.bytes(table + ".idx");
+        Rows index = new BinaryRows(table + ".idx", indexBytes, 0, indexBytes.length, INDEX).filled();
+        Map<Long, Boolean> seen = new HashMap<>();
+        while (index.next()) {
+            index.define(seen, "event_id", true);
+            long eventId = index.longInteger("event_id");
+            if (events.containsKey(eventId)) {
+                long offset = index.longInteger("offset");
+                Rows rows = new BinaryRows(table + ".bin", bytes, offset, offset + index.longInteger("size"), ROW);
+                Distributions distributions = new Distributions(rows, "event_id", "areaperil_id", "intensity_bin_id");
+                while (rows.next()) {
+                    add(rows, eventId, "intensity_bin_id", distributions);
+                }
+                finish(distributions);
+            }
+        }
+    }
+
+    private void add(Rows row, long eventId, String intensity, Distributions distributions) {
+        long cellId = row.longInteger("areaperil_id");
+        Integer cell = cells.get(cellId);
+        Integer event = events.get(eventId);
+        if (cell != null && event != null) {
+            pending.computeIfAbsent(event, _ -> new ArrayList<>())
+                    .add(new Hit(
+                            cellId, cell, row.integer(intensity, 0, Integer.MAX_VALUE), distributions.add(eventId)));
+        }
+    }
+
+    private void finish(Distributions distributions) {
+        distributions.requireWhole();
+        for (Map.Entry<Integer, List<Hit>> event : pending.entrySet()) {
+            List<Hit> hits = event.getValue();
+            hits.sort(Comparator.comparingLong(Hit::cellId));
+            hazards.add(new Hazard(
+                    event.getKey(),
+                    eventIds[event.getKey()],
+                    hits.stream().mapToInt(Hit::cell).toArray(),
+                    hits.stream().mapToInt(Hit::intensity).toArray(),
+                    hits.stream().mapToDouble(Hit::probability).toArray()));
+        }
+        pending.clear();
+    }
+}

@@ -1,0 +1,123 @@
+package idem.oasis.sampling;
+
+import idem.oasis.model.DamageBin;
+import java.util.List;
+
+/** A cumulative distribution of damage, in steps: one for each bin that it can fall in. */
+final class DamageCdf {
+    /** The largest {@code float} below 1, at which Oasis takes a distribution to be complete. */
+    private static final double COMPLETE = 0.99999994f;
+
+    /** A number that is beyond a distribution's end is moved this far back inside. */
+    private static final double INSIDE = 3e-8;
+
+    /** A bin whose mean is this near its middle, as a part of its width, is uniform. */
+    private static final double CENTRED = 5e-7;
+
+    private static final int GUIDES_PER_STEP = 8;
+
+    private final List<DamageBin> allBins;
+    private final int steps;
+    private final int[] bins;
+
+    /** Step s runs from {@code bounds[s]} up to {@code bounds[s + 1]}. */
+    private final double[] bounds;
+
+    private final double[] starts;
+    private final double[] slopes;
+    private final double[] skews;
+
+    /** The first step that a number in each equal part of the range can be in, which mostly spares a search. */
+    private final int[] guides;
+
+    DamageCdf(double[] probabilities, List<DamageBin> allBins, Sampling sampling) {
+        this.allBins = allBins;
+        bins = new int[probabilities.length];
+        bounds = new double[probabilities.length + 1];
+        int count = 0;
+        double sum = 0;
+        for (int bin = 0; bin < probabilities.length; bin++) {
+            sum += probabilities[bin];
+            boolean complete = sampling.singlePrecision() && bounds[count] >= COMPLETE;
+            if (!complete && sampling.round(sum) > bounds[count]) {
+                bins[count++] = bin;
+                bounds[count] = sampling.round(sum);
+            }
+        }
+        steps = count;
+        int sampledSteps = sampling.samples() > 0 ? steps : 0;
+        starts = new double[sampledSteps];
+        slopes = new double[sampledSteps];
+        skews = new double[sampledSteps];
+        for (int step = 0; step < sampledSteps; step++) {
+            DamageBin bin = allBins.get(bins[step]);
+            double width = sampling.round(bin.to() - bin.from());
+            double offCentre = width > 0 ? sampling.round(sampling.round(bin.mean() - bin.from()) / width) - 0.5 : 0;
+            starts[step] = bin.from();
+            slopes[step] = width / sampling.round(bounds[step + 1] - bounds[step]);
+            skews[step] = Math.abs(offCentre) <= CENTRED ? 0 : 6 * offCentre;
+        }
+        guides = new int[sampledSteps == 0 ? 0 : Integer.highestOneBit(GUIDES_PER_STEP * steps) + 1];
+        int step = 0;
+        for (int guide = 0; guide < guides.length; guide++) {
+            while (step < steps - 1 && bounds[step + 1] * (guides.length - 1) <= guide) {
+                step++;
+            }
+            guides[guide] = step;
+        }
+    }
+
+    /** {@return the mean of the bins' means, raised to the power 1 or 2} */
+    double moment(int power) {
+        double sum = 0;
+        for (int step = 0; step < steps; step++) {
+            double mean = allBins.get(bins[step]).mean();
+            sum += (bounds[step + 1] - bounds[step]) * (power == 1 ? mean : mean * mean);
+        }
+        return sum;
+    }
+
+    double chanceOfLoss() {
+        int step = 0;
+        while (step < steps && allBins.get(bins[step]).mean() == 0) {
+            step++;
+        }
+        return Math.max(0, 1 - bounds[step]);
+    }
+
+    DamageBin worstBin() {
+        return allBins.get(bins[steps - 1]);
+    }
+
+    /** {@return the bin that a number from 0 to 1 falls in} */
+    int bin(double uniform) {
+        return bins[step(inside(uniform))];
+    }
+
+    /** {@return the damage that a number from 0 to 1 stands for} */
+    double damage(double uniform) {
+        double number = inside(uniform);
+        int step = step(number);
+        double into = number - bounds[step];
+        double skew = skews[step];
+        if (skew != 0) {
+            // At a part t of the way through the bin the density is 1 + skew * (2t - 1). This inverts its integral.
+            double height = bounds[step + 1] - bounds[step];
+            double root = Math.sqrt((1 - skew) * (1 - skew) + 4 * skew * into / height);
+            into = height * (root - 1 + skew) / (2 * skew);
+        }
+        return starts[step] + into * slopes[step];
+    }
+
+    private double inside(double uniform) {
+        return uniform < bounds[steps] ? uniform : bounds[steps] - INSIDE;
+    }
+
+    private int step(double number) {
+        int step = guides[Math.min((int) (number * (guides.length - 1)), guides.length - 1)];
+        while (bounds[step + 1] <= number) {
+            step++;
+        }
+        return step;
+    }
+}

@@ -1,0 +1,48 @@
+package idem.oasis.sampling;
+
+/** How the losses of one coverage under several perils are combined. In the order of Oasis's ground-up allocation rules. */
+public enum PerilRule {
+    UNCHANGED,
+    CAPPED_SUM,
+    WORST_PERIL,
+    MULTIPLICATIVE;
+
+    /** Adjusts one column of a coverage's items, which are at {@code first}, {@code first + step} and so on below {@code end}. */
+    void apply(double[] losses, int first, int end, int step, double value, Sampling sampling) {
+        if (this == WORST_PERIL) {
+            keepWorst(losses, first, end, step);
+        }
+        double sum = 0;
+        for (int at = first; at < end; at += step) {
+            sum += losses[at];
+        }
+        double combined = this == MULTIPLICATIVE && value > 0 ? multiplied(losses, first, end, step, value) : value;
+        if (sum > combined) {
+            double factor = combined / sum;
+            for (int at = first; at < end; at += step) {
+                losses[at] = sampling.round(losses[at] * factor);
+            }
+        }
+    }
+
+    /** Perils that tie share the loss equally. */
+    private static void keepWorst(double[] losses, int first, int end, int step) {
+        double worst = 0;
+        int ties = 0;
+        for (int at = first; at < end; at += step) {
+            ties = losses[at] > worst ? 1 : losses[at] == worst ? ties + 1 : ties;
+            worst = Math.max(worst, losses[at]);
+        }
+        for (int at = first; at < end; at += step) {
+            losses[at] = losses[at] == worst ? worst / ties : 0;
+        }
+    }
+
+    private static double multiplied(double[] losses, int first, int end, int step, double value) {
+        double spared = 1;
+        for (int at = first; at < end; at += step) {
+            spared *= Math.max(0, 1 - losses[at] / value);
+        }
+        return value * (1 - spared);
+    }
+}
