@@ -9,15 +9,9 @@ import java.util.Arrays;
  * @param probabilities by intensity, and then by damage bin
  */
 public record Curve(int[] intensities, double[][] probabilities) {
-    /** Adds a part of the probabilities at an intensity to {@code sum}. An unknown intensity does no damage. */
-    public void addTo(double[] sum, int intensity, double weight) {
-        int index = Arrays.binarySearch(intensities, intensity);
-        if (index < 0) {
-            sum[0] += weight;
-            return;
-        }
-        for (int bin = 0; bin < sum.length; bin++) {
-            sum[bin] += probabilities[index][bin] * weight;
-        }
-    }
+/** {@return the probability of a damage bin} An unknown intensity does no damage, which is bin 0. */
+public double probability(int intensity, int bin) {
+int index = Arrays.binarySearch(intensities, intensity);
+return index >= 0 ? probabilities[index][bin] : bin == 0 ? 1 : 0;
+}
 }

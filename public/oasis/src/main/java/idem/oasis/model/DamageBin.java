@@ -27,7 +27,7 @@ public record DamageBin(int id, double from, double to, double mean, Unit unit) 
         }
     }
 
-    /** Reads the bins by ascending id, after one of our own for the intensities that a curve says nothing about. */
+    /** Reads the bins by ascending id. The first is always that of no damage, which is added if the model lacks it. */
     static List<DamageBin> read(Folder folder, String table, boolean sampled) {
         Map<Long, DamageBin> bins = new TreeMap<>();
         Rows rows = folder.open(table, "bin_index:i bin_from:f bin_to:f interpolation:f damage_type:i")
@@ -49,7 +49,9 @@ public record DamageBin(int id, double from, double to, double mean, Unit unit) 
                     new DamageBin(rows.integer("bin_index", 0, Integer.MAX_VALUE), from, to, mean, unit));
         }
         List<DamageBin> ordered = new ArrayList<>(bins.values());
-        ordered.addFirst(new DamageBin(-1, 0, 0, 0, Unit.RATIO));
+        if (ordered.getFirst().to > 0 || ordered.getFirst().mean > 0) {
+ordered.addFirst(new DamageBin(-1, 0, 0, 0, Unit.RATIO));
+}
         return ordered;
     }
 }

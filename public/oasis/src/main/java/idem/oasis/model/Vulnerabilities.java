@@ -62,7 +62,7 @@ public final class Vulnerabilities {
         return conditional.containsKey(id);
     }
 
-    /** {@return the functions that make up a vulnerability in a cell, with weights that add up to 1} */
+    /** {@return the functions that make up a vulnerability in a cell, with their weights} */
     Map<Long, Double> blend(long cell, long id) {
         List<Long> parts = aggregates.get(id);
         if (parts == null) {
@@ -79,7 +79,7 @@ public final class Vulnerabilities {
         }
         Map<Long, Double> blend = new LinkedHashMap<>();
         for (long part : parts) {
-            blend.put(part, weights.getOrDefault(new Place(cell, part), 0.0) / total);
+            blend.put(part, weights.getOrDefault(new Place(cell, part), 0.0));
         }
         return blend;
     }
@@ -93,9 +93,11 @@ public final class Vulnerabilities {
 
     private void readCurves(Rows rows, Map<Long, Map<Integer, double[]>> curves) {
         Map<Long, Integer> binNumbers = new HashMap<>();
-        for (int bin = 1; bin < bins.size(); bin++) {
-            binNumbers.put((long) bins.get(bin).id(), bin);
-        }
+        for (int bin = 0; bin < bins.size(); bin++) {
+if (bins.get(bin).id() >= 0) {
+binNumbers.put((long) bins.get(bin).id(), bin);
+}
+}
         String intensity = rows.either(rows.either("intensity_bin_id", "intensity_bin_index"), "source_damage_bin");
         String damage = rows.either(rows.either("damage_bin_id", "damage_bin_index"), "damage_bin");
         Distributions distributions = new Distributions(rows, "vulnerability_id", intensity, damage);

@@ -1,5 +1,6 @@
 package idem.oasis.sampling;
 
+import idem.oasis.model.Curve;
 import idem.oasis.model.DamageBin;
 import idem.oasis.model.Exposure;
 import idem.oasis.model.Portfolio;
@@ -14,7 +15,7 @@ final class Damage {
     /** Over all the intensities. */
     final DamageCdf overall;
 
-    private final double[] probabilities;
+    
     private final double[] intensityBounds;
 
     /** Empty if every sample is drawn from {@link #overall}. */
@@ -26,15 +27,12 @@ final class Damage {
         boolean apart = sampling.samples() > 0 && !sampling.folded() && intensities.length > 1;
         byIntensity = new DamageCdf[apart ? intensities.length : 0];
         intensityBounds = new double[byIntensity.length];
-        probabilities = new double[bins.size()];
+        double[] probabilities = new double[bins.size()];
         double chanceSoFar = 0;
         for (int i = 0; i < intensities.length; i++) {
-            double[] given = new double[bins.size()];
-            for (int part = 0; part < exposure.curves().length; part++) {
-                portfolio.curves().get(exposure.curves()[part]).addTo(given, intensities[i], exposure.weights()[part]);
-            }
+double[] given = blend(exposure, intensities[i], portfolio, sampling);
             for (int bin = 0; bin < given.length; bin++) {
-                given[bin] = sampling.round(given[bin]);
+                
                 probabilities[bin] += sampling.round(given[bin] * chances[i]);
             }
             if (apart) {
@@ -51,13 +49,12 @@ final class Damage {
 
     /** {@return the damage to a kind of item that this one's damage bins drive, as intensities drive others} */
     Damage passOn(Exposure dependent, Portfolio portfolio, Sampling sampling) {
-        int[] binIds = new int[probabilities.length];
-        double[] chances = new double[probabilities.length];
+        int[] binIds = new int[portfolio.bins().size()];
         for (int bin = 0; bin < binIds.length; bin++) {
             binIds[bin] = portfolio.bins().get(bin).id();
-            chances[bin] = sampling.round(probabilities[bin]);
+            
         }
-        return new Damage(dependent, binIds, chances, portfolio, sampling);
+        return new Damage(dependent, binIds, overall.probabilities(), portfolio, sampling);
     }
 
     boolean dependsOnIntensity() {
@@ -75,5 +72,22 @@ final class Damage {
 
     DamageCdf atSourceBin(int bin) {
         return byIntensity[bin];
-    }
+}
+
+private static double[] blend(Exposure exposure, int intensity, Portfolio portfolio, Sampling sampling) {
+double[] sums = new double[portfolio.bins().size()];
+double total = 0;
+for (int part = 0; part < exposure.curves().length; part++) {
+Curve curve = portfolio.curves().get(exposure.curves()[part]);
+double weight = exposure.weights()[part];
+total += weight;
+for (int bin = 0; bin < sums.length; bin++) {
+sums[bin] = sampling.round(sums[bin] + curve.probability(intensity, bin) * weight);
+}
+}
+for (int bin = 0; bin < sums.length; bin++) {
+sums[bin] = sampling.round(sums[bin] / total);
+}
+return sums;
+}
 }

@@ -23,7 +23,10 @@ final class DamageCdf {
     /** Step s runs from {@code bounds[s]} up to {@code bounds[s + 1]}. */
     private final double[] bounds;
 
-    private final double[] starts;
+    /** By bin: the height of its step, or 0. */
+private final double[] heights;
+
+private final double[] starts;
     private final double[] slopes;
     private final double[] skews;
 
@@ -34,12 +37,15 @@ final class DamageCdf {
         this.allBins = allBins;
         bins = new int[probabilities.length];
         bounds = new double[probabilities.length + 1];
-        int count = 0;
+        heights = new double[probabilities.length];
+int count = 0;
         double sum = 0;
         for (int bin = 0; bin < probabilities.length; bin++) {
             sum += probabilities[bin];
             boolean complete = sampling.singlePrecision() && bounds[count] >= COMPLETE;
-            if (!complete && sampling.round(sum) > bounds[count]) {
+            double height = sampling.singlePrecision() ? sampling.round(sum) - bounds[count] : probabilities[bin];
+if (!complete && height > 0) {
+heights[bin] = height;
                 bins[count++] = bin;
                 bounds[count] = sampling.round(sum);
             }
@@ -72,12 +78,17 @@ final class DamageCdf {
         double sum = 0;
         for (int step = 0; step < steps; step++) {
             double mean = allBins.get(bins[step]).mean();
-            sum += (bounds[step + 1] - bounds[step]) * (power == 1 ? mean : mean * mean);
+            sum += heights[bins[step]] * (power == 1 ? mean : mean * mean);
         }
         return sum;
     }
 
-    double chanceOfLoss() {
+    /** {@return the probability of each damage bin} */
+double[] probabilities() {
+return heights;
+}
+
+double chanceOfLoss() {
         int step = 0;
         while (step < steps && allBins.get(bins[step]).mean() == 0) {
             step++;
