@@ -14,7 +14,7 @@ public enum PerilRule {
         }
         double sum = 0;
         for (int at = first; at < end; at += step) {
-            sum += losses[at];
+            sum = this == MULTIPLICATIVE ? sum + losses[at] : sampling.round(sum + losses[at]);
         }
         double combined = this == MULTIPLICATIVE && value > 0 ? multiplied(losses, first, end, step, value) : value;
         if (sum > combined) {

@@ -1,0 +1,165 @@
+package idem.oasis;
+
+import static idem.oasis.OasisFolder.binary;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Two buildings are worth 1,000 and 3,000. Event 1 takes a quarter of both, whatever is drawn. Event 2 takes all or none of the
+ * first, so of two samples from a Latin hypercube exactly one is a loss. Event 1 occurs in years 1 and 3 of 4, and event 2 in year 1.
+ * The policy has a deductible of 600, and half of what it pays is reinsured.
+ */
+class ReportsTest {
+    private static final String SETTINGS = "analysis_settings.json";
+    private static final String ALL = """
+            {"elt_sample": true, "elt_moment": true, "elt_quantile": true, "plt_sample": true, "plt_moment": true,
+             "plt_quantile": true, "alt_period": true, "ept_full_uncertainty_aep": true, "ept_mean_sample_oep": true,
+             "ept_per_sample_mean_aep": true, "psept_aep": true, "return_period_file": true, "alct_convergence": false}""";
+
+    private final OasisFolder folder = new OasisFolder();
+
+    ReportsTest() {
+        folder.table("settings", "key,value years,4");
+        folder.table("static/damage_bin_dict", "bin_index,bin_from,bin_to,interpolation 1,0,0,0 2,0.25,0.25,0.25 3,1,1,1");
+        folder.table("static/vulnerability", "vulnerability_id,intensity_bin_id,damage_bin_id,probability 1,1,2,1 1,2,1,0.5 1,2,3,0.5");
+        folder.table("static/footprint", "event_id,areaperil_id,intensity_bin_id,probability 1,10,1,1 1,11,1,1 2,10,2,1");
+        folder.table("static/events_p", "event_id 1 2 3");
+        folder.table("static/events_h", "event_id 3");
+        folder.table("static/occurrence_lt", "event_id,period_no,occ_year,occ_month,occ_day 1,1,1,1,1 2,1,1,3,2 1,3,3,1,1");
+        folder.table("static/returnperiods", "return_period 8 4 2");
+        folder.table("static/quantile", "quantile 0.25");
+        folder.table("input/coverages", "coverage_id,tiv 1,1000 2,3000");
+        folder.table("input/items", "item_id,coverage_id,areaperil_id,vulnerability_id,group_id 1,1,10,1,5 2,2,11,1,6");
+        folder.table("input/gul_summary_map", "item_id,loc_id,building_id 1,1,1 2,2,1");
+        for (String step : List.of("input/", "input/RI_1/")) {
+            folder.table(step + "fm_programme", "from_agg_id,level_id,to_agg_id 1,1,1 2,1,1");
+            folder.table(step + "fm_policytc", "level_id,agg_id,layer_id,profile_id 1,1,1,1");
+            folder.table(step + "fm_xref", "output,agg_id,layer_id 1,1,1 2,2,1");
+        }
+        folder.table("input/fm_profile", OasisFolder.PROFILES + "1,12,600,0,0,0,0,0,0,0");
+        folder.table("input/RI_1/fm_profile", OasisFolder.PROFILES + "1,25,0,0,0,0,0,0.5,1,1");
+        ask("\"ord_output\": " + ALL);
+    }
+
+    private void ask(String summary) {
+        folder.text(SETTINGS, """
+                {"model_name_id": "Test", "number_of_samples": 2, "rl_output": false,
+                 "model_settings": {"event_set": "p", "event_occurrence_id": "lt"},
+                 "gul_output": true, "gul_summaries": [{"id": 1, SUMMARY}],
+                 "il_output": true, "il_summaries": [{"id": 1, "ord_output": {"elt_moment": true}}],
+                 "ri_output": true, "ri_summaries": [{"id": 1, "ord_output": {"alt_period": true}}]}
+                """.replace("SUMMARY", summary));
+    }
+
+    @Test
+    void theTablesByEvent() throws Exception {
+        OasisFolder.Results results = folder.run();
+        assertThat(results.rows("gul_S1_selt"))
+                .matches("1,1,-4,2,4000 1,1,-1,1000,4000 1,1,1,1000,4000 1,1,2,1000,4000"
+                        + " 2,1,-4,1,1000 2,1,-1,500,1000 2,1,[12],1000,1000");
+        assertThat(results.rows("gul_S1_melt"))
+                .isEqualTo("1,1,1,nan,0,1000,0,1000,4000,4000,4000 1,1,2,nan,1,1000,0,1000,4000,4000,4000"
+                        + " 2,1,1,nan,0,500,0,1000,1000,1000,1000 2,1,2,nan,0.5,500,707.106781,1000,1000,500,1000");
+        assertThat(results.rows("gul_S1_qelt")).isEqualTo("1,1,0.25,1000 2,1,0.25,250");
+        assertThat(results.rows("il_S1_melt"))
+                .isEqualTo("1,1,1,nan,0,400,0,400,3400,3400,3400 1,1,2,nan,1,400,0,400,3400,3400,3400"
+                        + " 2,1,1,nan,0,0,0,400,400,400,400 2,1,2,nan,0.5,200,282.842712,400,400,200,400");
+        assertThat(results.rows("gul_S1_summary-info")).isEqualTo("1,All-Risks,4000");
+    }
+
+    /** The years' mean totals are 1,500, 0, 1,000 and 0. One sample's are 2,000, 0, 1,000 and 0, and the other's 1,000, 0, 1,000 and 0. */
+    @Test
+    void theTablesByPeriod() throws Exception {
+        OasisFolder.Results results = folder.run();
+        assertThat(results.rows("gul_S1_qplt"))
+                .isEqualTo("1,0.25,1,1,1,1,0,0,1,0.25,1000 3,0.25,1,3,1,1,0,0,1,0.25,1000 1,0.25,2,1,3,2,0,0,1,0.25,250");
+        assertThat(results.rows("gul_S1_splt").split(" ")).hasSize(8).contains("1,0.25,2,1,3,2,0,0,1,-1,500,1000");
+        assertThat(results.rows("gul_S1_mplt").split(" ")).hasSize(6).endsWith("1,0.25,2,1,3,2,0,0,1,2,0.5,500,707.11,1000,1000,500,1000");
+        assertThat(results.rows("gul_S1_palt")).isEqualTo("1,1,625,750 1,2,625,744.023809");
+        assertThat(results.rows("ri_S1_palt")).isEqualTo("1,1,100,115.470054 1,2,125,148.804762");
+        assertThat(results.rows("gul_S1_ept"))
+                .isEqualTo("1,1,1,4,1000 1,1,1,2,1000 1,1,2,4,1000 1,1,2,2,1000"
+                        + " 1,1,3,4,1500 1,1,3,2,1000 1,1,4,4,1500 1,1,4,2,1250"
+                        + " 1,2,3,8,2000 1,2,3,4,1000 1,2,3,2,1000 1,2,4,8,2000 1,2,4,4,1500 1,2,4,2,1250"
+                        + " 1,3,3,4,1500 1,3,3,2,1000 1,3,4,4,1500 1,3,4,2,1250"
+                        + " 1,4,1,4,1000 1,4,1,2,1000 1,4,2,4,1000 1,4,2,2,1000");
+        assertThat(results.rows("gul_S1_psept").replaceAll("(^| )1,[12],", " ").strip().split(" "))
+                .containsExactlyInAnyOrder(
+                        "3,4,2000", "3,2,1000", "4,4,2000", "4,2,1500", "3,4,1000", "3,2,1000", "4,4,1000", "4,2,1000");
+    }
+
+    @Test
+    void aSetHasRowsForEachOfItsSummariesAndWithoutReturnPeriodsForEachLoss() throws Exception {
+        folder.table("settings", "key,value years,4 samples,0");
+        folder.table("input/gulsummaryxref", "item_id,summary_id,summaryset_id 1,8,1 2,7,1 1,1,2 2,1,2");
+        ask("\"oed_fields\": [\"LocNumber\"], \"ord_output\": {\"elt_sample\": true, \"ept_mean_sample_aep\": true}");
+        OasisFolder.Results results = folder.run();
+        assertThat(results.rows("gul_S1_selt"))
+                .isEqualTo("1,7,-4,1,3000 1,7,-1,750,3000 1,8,-4,1,1000 1,8,-1,250,1000 2,8,-4,1,1000 2,8,-1,500,1000");
+        assertThat(results.rows("gul_S1_ept"))
+                .isEqualTo("7,1,3,4,750 7,1,3,2,750 7,1,4,4,750 7,1,4,2,750 8,1,3,4,750 8,1,3,2,250 8,1,4,4,750 8,1,4,2,500");
+    }
+
+    @Test
+    void theBinaryFormsGiveTheSameBytes() throws Exception {
+        OasisFolder.Results fromText = folder.run();
+        useBinaryForms();
+        assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(fromText.files());
+    }
+
+    @Test
+    void aBinaryFileThatIsCutShortIsRefused() {
+        useBinaryForms();
+        folder.files.put("static/footprint.bin", binary(2, 0, 10, 1, 1f, 11, 1, 1f, 10, 2));
+        folder.assertRefused("static/footprint.bin: does not hold whole records");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "rl_output": false        | "rl_output": true                   | rl_output is a setting that this program does not apply
+            "rl_output": false        | "vulnerability_adjustments": {"a":1} | vulnerability_adjustments is a setting
+            "alct_convergence": false | "alct_convergence": true            | gul_summaries[0].ord_output.alct_convergence is a setting
+            "event_set": "p"          | "event_set": "p", "surge": 2        | model_settings.surge is a setting
+            "number_of_samples": 2    | "number_of_samples": 2.5            | number_of_samples must be a whole number
+            "number_of_samples": 2    | "number_of_samples": 2,,            | is not valid JSON at line 1
+            """)
+    void aSettingThatCannotBeAppliedIsRefusedByName(String old, String setting, String message) {
+        folder.text(SETTINGS, folder.text(SETTINGS).replace(old, setting));
+        folder.assertRefused(SETTINGS + ": " + message);
+    }
+
+    @Test
+    void occurrencesInCsvNeedTheNumberOfYears() {
+        folder.files.remove("settings.csv");
+        folder.assertRefused("static/occurrence_lt.csv: does not say how many periods there are");
+    }
+
+    @Test
+    void severalBuildingsInOneCoverageAreNotSampledAsOne() {
+        folder.table("input/coverage_buildings", "coverage_id,n_building 1,1 2,3");
+        folder.assertRefused("input/coverage_buildings.csv:3: n_building must be 1");
+    }
+
+    /** Day 306 is the first of January of year 1. */
+    private void useBinaryForms() {
+        folder.files.keySet().removeIf(file -> file.matches("settings.csv|static/.*|input/(coverages|items|fm_[a-z]+).csv"));
+        folder.files.put("static/damage_bin_dict.bin", binary(1, 0f, 0f, 0f, 0, 2, .25f, .25f, .25f, 0, 3, 1f, 1f, 1f, 0));
+        folder.files.put("static/vulnerability.bin", binary(3, 1, 1, 2, 1f, 1, 2, 1, .5f, 1, 2, 3, .5f));
+        folder.files.put("static/footprint.bin", binary(2, 0, 10, 1, 1f, 11, 1, 1f, 10, 2, 1f));
+        folder.files.put("static/footprint.idx", binary(1, 8L, 24L, 2, 32L, 12L));
+        folder.files.put("input/events.bin", binary(1, 2, 3));
+        folder.files.put("input/occurrence.bin", binary(1, 4, 1, 1, 306, 2, 1, 306 + 31 + 28 + 1, 1, 3, 306 + 2 * 365));
+        folder.files.put("input/returnperiods.bin", binary(8, 4, 2));
+        folder.files.put("input/quantile.bin", binary(.25f));
+        folder.files.put("input/coverages.bin", binary(1000f, 3000f));
+        folder.files.put("input/items.bin", binary(1, 1, 10, 1, 5, 2, 2, 11, 1, 6));
+        folder.files.put("input/fm_programme.bin", binary(1, 1, 1, 2, 1, 1));
+        folder.files.put("input/fm_policytc.bin", binary(1, 1, 1, 1));
+        folder.files.put("input/fm_xref.bin", binary(1, 1, 1, 2, 2, 1));
+        folder.files.put("input/fm_profile.bin", binary(1, 12, 600f, 0f, 0f, 0f, 0f, 0f, 0f, 0f));
+    }
+}
