@@ -74,7 +74,9 @@ class FinancialModuleTest {
     /** One bounded deductible makes the whole programme keep balances, so the plain rules are tried that way too. */
     @Test
     void soDoThoseThatBoundADeductible() throws Exception {
-        assertPayments(OasisFolder.PROFILES, Stream.concat(PLAIN_RULES.stream(), BOUNDED_RULES.stream()).toList());
+        assertPayments(
+                OasisFolder.PROFILES,
+                Stream.concat(PLAIN_RULES.stream(), BOUNDED_RULES.stream()).toList());
     }
 
     /** The loss is half the value. A trigger takes in its start, but not its end. */
@@ -113,7 +115,9 @@ class FinancialModuleTest {
 
     /** The first item's deductible leaves 200 and 400, of which the second level's leaves 300. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"1 | 1,1,180 1,2,120", "2 | 1,1,100 1,2,200"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"1 | 1,1,180 1,2,120", "2 | 1,1,100 1,2,200"})
     void aLossGoesBackByTheAllocationRule(int rule, String losses) throws Exception {
         losses(600, 400);
         folder.table("settings", "key,value il_alloc_rule," + rule);
@@ -128,7 +132,11 @@ class FinancialModuleTest {
     @Test
     void aMaximumDeductibleGivesBackOnlyWhatTheLimitsBelowAllow() throws Exception {
         losses(1000, 500);
-        programme("", "1,1,1 2,1,2 1,2,1 2,2,1", "1,1,1,1 1,2,1,2 2,1,1,3", "1,1,1 2,2,1",
+        programme(
+                "",
+                "1,1,1 2,1,2 1,2,1 2,2,1",
+                "1,1,1,1 1,2,1,2 2,1,1,3",
+                "1,1,1 2,2,1",
                 "1,1,200,0,0,0,850,0,0,0 2,12,200,0,0,0,0,0,0,0 3,10,0,0,100,0,0,0,0,0");
         assertThat(folder.run().rows("ils")).isEqualTo("1,1,850 1,2,500");
     }
@@ -145,7 +153,11 @@ class FinancialModuleTest {
     @Test
     void layersStayApartFromTheLevelAtWhichTheyBegin() throws Exception {
         losses(1000);
-        programme("", "1,1,1 1,2,1", "1,1,1,1 1,1,2,2 2,1,1,3 2,1,2,4", "1,1,1 2,1,2 3,1,3",
+        programme(
+                "",
+                "1,1,1 1,2,1",
+                "1,1,1,1 1,1,2,2 2,1,1,3 2,1,2,4",
+                "1,1,1 2,1,2 3,1,3",
                 deductibles(100, 300) + " 3,14,0,0,0,0,500,0,0,0 4,14,0,0,0,0,800,0,0,0");
         assertThat(folder.run().rows("ils")).isEqualTo("1,1,500 1,2,700");
     }
@@ -154,7 +166,11 @@ class FinancialModuleTest {
     @Test
     void anAccountsTermsCountTheDeductibleBelowItsLayersOnce() throws Exception {
         losses(1000);
-        programme("", "1,1,1 1,2,1 1,3,1", "1,1,1,1 2,1,1,2 2,1,2,3 3,1,1,4", "1,1,1 2,1,2",
+        programme(
+                "",
+                "1,1,1 1,2,1 1,3,1",
+                "1,1,1,1 2,1,1,2 2,1,2,3 3,1,1,4",
+                "1,1,1 2,1,2",
                 deductibles(100) + " 2,2,0,0,0,0,600,1,0,0 3,2,0,0,0,600,900,1,0,0 4,111,0,400,0,0,0,1,0,0");
         assertThat(folder.run().rows("ils")).isEqualTo("1,1,400 1,2,200");
     }
@@ -218,15 +234,25 @@ class FinancialModuleTest {
     private void assertPayments(String header, List<String> cases) throws Exception {
         int count = cases.size();
         losses(IntStream.generate(() -> 1000).limit(count).toArray());
-        programme("", rows(count, n -> n + ",1," + n), rows(count, n -> "1," + n + ",1," + n), rows(count, n -> n + "," + n + ",1"), "");
-        folder.table("input/fm_profile", header + rows(count, n -> n + "," + cases.get(n - 1).replaceAll("=.*", "")));
+        programme(
+                "",
+                rows(count, n -> n + ",1," + n),
+                rows(count, n -> "1," + n + ",1," + n),
+                rows(count, n -> n + "," + n + ",1"),
+                "");
+        folder.table(
+                "input/fm_profile",
+                header + rows(count, n -> n + "," + cases.get(n - 1).replaceAll("=.*", "")));
         String paid = rows(count, n -> "1," + n + "," + cases.get(n - 1).replaceAll(".*=", ""));
-        assertThat(folder.run().rows("ils")).isEqualTo((paid + " ").replaceAll("1,\\d+,0 ", "").strip());
+        assertThat(folder.run().rows("ils"))
+                .isEqualTo((paid + " ").replaceAll("1,\\d+,0 ", "").strip());
     }
 
     private void losses(int... losses) {
         folder.table("input/coverages", "coverage_id,tiv " + rows(losses.length, n -> n + ",2000"));
-        folder.table("input/items", "item_id,coverage_id,areaperil_id,vulnerability_id " + rows(losses.length, n -> n + "," + n + ",1,1"));
+        folder.table(
+                "input/items",
+                "item_id,coverage_id,areaperil_id,vulnerability_id " + rows(losses.length, n -> n + "," + n + ",1,1"));
         folder.table("input/guls", "event_id,item_id,loss " + rows(losses.length, n -> "1," + n + "," + losses[n - 1]));
     }
 

@@ -1,29 +1,13 @@
 package idem.oasis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
-import idem.api.Csv;
-import idem.api.Input;
-import idem.oasis.Oasis;
-import idem.verifier.FolderInput;
-import idem.verifier.MemoryInput;
-import idem.verifier.ProgramSource;
-import idem.verifier.Verifier;
-import idem.verifier.outcome.Outcome;
 import java.io.ByteArrayOutputStream;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,13 +50,11 @@ class MeanLossesTest {
         assertThat(results.rows("gul_elt")).isEqualTo("1,750 5,500 130,2500");
         assertThat(results.rows("gul_aal")).isEqualTo("1125,1450.574599");
         assertThat(results.rows("gul_ept"))
-                .isEqualTo(
-                        "1,4,2500 1,3,1625 2,4,2500 2,3,2062.5 3,4,3250 3,3,2000 4,4,3250 4,3,2625");
+                .isEqualTo("1,4,2500 1,3,1625 2,4,2500 2,3,2062.5 3,4,3250 3,3,2000 4,4,3250 4,3,2625");
         assertThat(results.rows("il_elt")).isEqualTo("1,50 130,900");
         assertThat(results.rows("il_aal")).isEqualTo("250,467.261526");
         assertThat(results.rows("il_ept"))
-                .isEqualTo(
-                        "1,4,900 1,3,475 2,4,900 2,3,687.5 3,4,950 3,3,500 4,4,950 4,3,725");
+                .isEqualTo("1,4,900 1,3,475 2,4,900 2,3,687.5 3,4,950 3,3,500 4,4,950 4,3,725");
     }
 
     @ParameterizedTest
@@ -190,7 +172,8 @@ class MeanLossesTest {
 
     @Test
     void aRatioAboveOneIsRefused() {
-        folder.table("model/damage_bin_dict", "bin_index,bin_to,interpolation,damage_type 1,0,0,1 2,1,0.5,0 3,5000,1,1");
+        folder.table(
+                "model/damage_bin_dict", "bin_index,bin_to,interpolation,damage_type 1,0,0,1 2,1,0.5,0 3,5000,1,1");
         folder.assertRefused("damage_bin_dict.csv:4: bin_to must be");
     }
 

@@ -24,12 +24,17 @@ class ReportsTest {
 
     ReportsTest() {
         folder.table("settings", "key,value years,4");
-        folder.table("static/damage_bin_dict", "bin_index,bin_from,bin_to,interpolation 1,0,0,0 2,0.25,0.25,0.25 3,1,1,1");
-        folder.table("static/vulnerability", "vulnerability_id,intensity_bin_id,damage_bin_id,probability 1,1,2,1 1,2,1,0.5 1,2,3,0.5");
-        folder.table("static/footprint", "event_id,areaperil_id,intensity_bin_id,probability 1,10,1,1 1,11,1,1 2,10,2,1");
+        folder.table(
+                "static/damage_bin_dict", "bin_index,bin_from,bin_to,interpolation 1,0,0,0 2,0.25,0.25,0.25 3,1,1,1");
+        folder.table(
+                "static/vulnerability",
+                "vulnerability_id,intensity_bin_id,damage_bin_id,probability 1,1,2,1 1,2,1,0.5 1,2,3,0.5");
+        folder.table(
+                "static/footprint", "event_id,areaperil_id,intensity_bin_id,probability 1,10,1,1 1,11,1,1 2,10,2,1");
         folder.table("static/events_p", "event_id 1 2 3");
         folder.table("static/events_h", "event_id 3");
-        folder.table("static/occurrence_lt", "event_id,period_no,occ_year,occ_month,occ_day 1,1,1,1,1 2,1,1,3,2 1,3,3,1,1");
+        folder.table(
+                "static/occurrence_lt", "event_id,period_no,occ_year,occ_month,occ_day 1,1,1,1,1 2,1,1,3,2 1,3,3,1,1");
         folder.table("static/returnperiods", "return_period 8 4 2");
         folder.table("static/quantile", "quantile 0.25");
         folder.table("input/coverages", "coverage_id,tiv 1,1000 2,3000");
@@ -76,9 +81,12 @@ class ReportsTest {
     void theTablesByPeriod() throws Exception {
         OasisFolder.Results results = folder.run();
         assertThat(results.rows("gul_S1_qplt"))
-                .isEqualTo("1,0.25,1,1,1,1,0,0,1,0.25,1000 3,0.25,1,3,1,1,0,0,1,0.25,1000 1,0.25,2,1,3,2,0,0,1,0.25,250");
+                .isEqualTo(
+                        "1,0.25,1,1,1,1,0,0,1,0.25,1000 3,0.25,1,3,1,1,0,0,1,0.25,1000 1,0.25,2,1,3,2,0,0,1,0.25,250");
         assertThat(results.rows("gul_S1_splt").split(" ")).hasSize(8).contains("1,0.25,2,1,3,2,0,0,1,-1,500,1000");
-        assertThat(results.rows("gul_S1_mplt").split(" ")).hasSize(6).endsWith("1,0.25,2,1,3,2,0,0,1,2,0.5,500,707.11,1000,1000,500,1000");
+        assertThat(results.rows("gul_S1_mplt").split(" "))
+                .hasSize(6)
+                .endsWith("1,0.25,2,1,3,2,0,0,1,2,0.5,500,707.11,1000,1000,500,1000");
         assertThat(results.rows("gul_S1_palt")).isEqualTo("1,1,625,750 1,2,625,744.023809");
         assertThat(results.rows("ri_S1_palt")).isEqualTo("1,1,100,115.470054 1,2,125,148.804762");
         assertThat(results.rows("gul_S1_ept"))
@@ -87,7 +95,10 @@ class ReportsTest {
                         + " 1,2,3,8,2000 1,2,3,4,1000 1,2,3,2,1000 1,2,4,8,2000 1,2,4,4,1500 1,2,4,2,1250"
                         + " 1,3,3,4,1500 1,3,3,2,1000 1,3,4,4,1500 1,3,4,2,1250"
                         + " 1,4,1,4,1000 1,4,1,2,1000 1,4,2,4,1000 1,4,2,2,1000");
-        assertThat(results.rows("gul_S1_psept").replaceAll("(^| )1,[12],", " ").strip().split(" "))
+        assertThat(results.rows("gul_S1_psept")
+                        .replaceAll("(^| )1,[12],", " ")
+                        .strip()
+                        .split(" "))
                 .containsExactlyInAnyOrder(
                         "3,4,2000", "3,2,1000", "4,4,2000", "4,2,1500", "3,4,1000", "3,2,1000", "4,4,1000", "4,2,1000");
     }
@@ -101,7 +112,8 @@ class ReportsTest {
         assertThat(results.rows("gul_S1_selt"))
                 .isEqualTo("1,7,-4,1,3000 1,7,-1,750,3000 1,8,-4,1,1000 1,8,-1,250,1000 2,8,-4,1,1000 2,8,-1,500,1000");
         assertThat(results.rows("gul_S1_ept"))
-                .isEqualTo("7,1,3,4,750 7,1,3,2,750 7,1,4,4,750 7,1,4,2,750 8,1,3,4,750 8,1,3,2,250 8,1,4,4,750 8,1,4,2,500");
+                .isEqualTo(
+                        "7,1,3,4,750 7,1,3,2,750 7,1,4,4,750 7,1,4,2,750 8,1,3,4,750 8,1,3,2,250 8,1,4,4,750 8,1,4,2,500");
     }
 
     @Test
@@ -146,8 +158,11 @@ class ReportsTest {
 
     /** Day 306 is the first of January of year 1. */
     private void useBinaryForms() {
-        folder.files.keySet().removeIf(file -> file.matches("settings.csv|static/.*|input/(coverages|items|fm_[a-z]+).csv"));
-        folder.files.put("static/damage_bin_dict.bin", binary(1, 0f, 0f, 0f, 0, 2, .25f, .25f, .25f, 0, 3, 1f, 1f, 1f, 0));
+        folder.files
+                .keySet()
+                .removeIf(file -> file.matches("settings.csv|static/.*|input/(coverages|items|fm_[a-z]+).csv"));
+        folder.files.put(
+                "static/damage_bin_dict.bin", binary(1, 0f, 0f, 0f, 0, 2, .25f, .25f, .25f, 0, 3, 1f, 1f, 1f, 0));
         folder.files.put("static/vulnerability.bin", binary(3, 1, 1, 2, 1f, 1, 2, 1, .5f, 1, 2, 3, .5f));
         folder.files.put("static/footprint.bin", binary(2, 0, 10, 1, 1f, 11, 1, 1f, 10, 2, 1f));
         folder.files.put("static/footprint.idx", binary(1, 8L, 24L, 2, 32L, 12L));

@@ -50,8 +50,8 @@ public record DamageBin(int id, double from, double to, double mean, Unit unit) 
         }
         List<DamageBin> ordered = new ArrayList<>(bins.values());
         if (ordered.getFirst().to > 0 || ordered.getFirst().mean > 0) {
-ordered.addFirst(new DamageBin(-1, 0, 0, 0, Unit.RATIO));
-}
+            ordered.addFirst(new DamageBin(-1, 0, 0, 0, Unit.RATIO));
+        }
         return ordered;
     }
 }

@@ -94,10 +94,10 @@ public final class Vulnerabilities {
     private void readCurves(Rows rows, Map<Long, Map<Integer, double[]>> curves) {
         Map<Long, Integer> binNumbers = new HashMap<>();
         for (int bin = 0; bin < bins.size(); bin++) {
-if (bins.get(bin).id() >= 0) {
-binNumbers.put((long) bins.get(bin).id(), bin);
-}
-}
+            if (bins.get(bin).id() >= 0) {
+                binNumbers.put((long) bins.get(bin).id(), bin);
+            }
+        }
         String intensity = rows.either(rows.either("intensity_bin_id", "intensity_bin_index"), "source_damage_bin");
         String damage = rows.either(rows.either("damage_bin_id", "damage_bin_index"), "damage_bin");
         Distributions distributions = new Distributions(rows, "vulnerability_id", intensity, damage);

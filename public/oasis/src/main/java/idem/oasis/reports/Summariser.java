@@ -62,8 +62,10 @@ public final class Summariser {
     }
 
     /** {@return the losses of all the events so far, but for those that could cost a summary nothing at all} */
-public List<EventLoss> all() {
-return all.stream().filter(loss -> Arrays.stream(loss.columns()).anyMatch(column -> column > 0)).toList();
+    public List<EventLoss> all() {
+        return all.stream()
+                .filter(loss -> Arrays.stream(loss.columns()).anyMatch(column -> column > 0))
+                .toList();
     }
 
     private int countRisks(int slot) {

@@ -15,7 +15,6 @@ final class Damage {
     /** Over all the intensities. */
     final DamageCdf overall;
 
-    
     private final double[] intensityBounds;
 
     /** Empty if every sample is drawn from {@link #overall}. */
@@ -30,9 +29,9 @@ final class Damage {
         double[] probabilities = new double[bins.size()];
         double chanceSoFar = 0;
         for (int i = 0; i < intensities.length; i++) {
-double[] given = blend(exposure, intensities[i], portfolio, sampling);
+            double[] given = blend(exposure, intensities[i], portfolio, sampling);
             for (int bin = 0; bin < given.length; bin++) {
-                
+
                 probabilities[bin] += sampling.round(given[bin] * chances[i]);
             }
             if (apart) {
@@ -52,7 +51,6 @@ double[] given = blend(exposure, intensities[i], portfolio, sampling);
         int[] binIds = new int[portfolio.bins().size()];
         for (int bin = 0; bin < binIds.length; bin++) {
             binIds[bin] = portfolio.bins().get(bin).id();
-            
         }
         return new Damage(dependent, binIds, overall.probabilities(), portfolio, sampling);
     }
@@ -72,22 +70,22 @@ double[] given = blend(exposure, intensities[i], portfolio, sampling);
 
     DamageCdf atSourceBin(int bin) {
         return byIntensity[bin];
-}
+    }
 
-private static double[] blend(Exposure exposure, int intensity, Portfolio portfolio, Sampling sampling) {
-double[] sums = new double[portfolio.bins().size()];
-double total = 0;
-for (int part = 0; part < exposure.curves().length; part++) {
-Curve curve = portfolio.curves().get(exposure.curves()[part]);
-double weight = exposure.weights()[part];
-total += weight;
-for (int bin = 0; bin < sums.length; bin++) {
-sums[bin] = sampling.round(sums[bin] + curve.probability(intensity, bin) * weight);
-}
-}
-for (int bin = 0; bin < sums.length; bin++) {
-sums[bin] = sampling.round(sums[bin] / total);
-}
-return sums;
-}
+    private static double[] blend(Exposure exposure, int intensity, Portfolio portfolio, Sampling sampling) {
+        double[] sums = new double[portfolio.bins().size()];
+        double total = 0;
+        for (int part = 0; part < exposure.curves().length; part++) {
+            Curve curve = portfolio.curves().get(exposure.curves()[part]);
+            double weight = exposure.weights()[part];
+            total += weight;
+            for (int bin = 0; bin < sums.length; bin++) {
+                sums[bin] = sampling.round(sums[bin] + curve.probability(intensity, bin) * weight);
+            }
+        }
+        for (int bin = 0; bin < sums.length; bin++) {
+            sums[bin] = sampling.round(sums[bin] / total);
+        }
+        return sums;
+    }
 }

@@ -24,9 +24,9 @@ final class DamageCdf {
     private final double[] bounds;
 
     /** By bin: the height of its step, or 0. */
-private final double[] heights;
+    private final double[] heights;
 
-private final double[] starts;
+    private final double[] starts;
     private final double[] slopes;
     private final double[] skews;
 
@@ -38,14 +38,14 @@ private final double[] starts;
         bins = new int[probabilities.length];
         bounds = new double[probabilities.length + 1];
         heights = new double[probabilities.length];
-int count = 0;
+        int count = 0;
         double sum = 0;
         for (int bin = 0; bin < probabilities.length; bin++) {
             sum += probabilities[bin];
             boolean complete = sampling.singlePrecision() && bounds[count] >= COMPLETE;
             double height = sampling.singlePrecision() ? sampling.round(sum) - bounds[count] : probabilities[bin];
-if (!complete && height > 0) {
-heights[bin] = height;
+            if (!complete && height > 0) {
+                heights[bin] = height;
                 bins[count++] = bin;
                 bounds[count] = sampling.round(sum);
             }
@@ -84,11 +84,11 @@ heights[bin] = height;
     }
 
     /** {@return the probability of each damage bin} */
-double[] probabilities() {
-return heights;
-}
+    double[] probabilities() {
+        return heights;
+    }
 
-double chanceOfLoss() {
+    double chanceOfLoss() {
         int step = 0;
         while (step < steps && allBins.get(bins[step]).mean() == 0) {
             step++;

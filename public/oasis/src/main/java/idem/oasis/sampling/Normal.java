@@ -26,9 +26,9 @@ final class Normal {
     private static final double[] LOWER_TAIL = lowerTail();
 
     /** The grid's last point does not mirror its first, since a double can't be that near to 1. */
-private static final double HIGHEST = exactQuantile(1);
+    private static final double HIGHEST = exactQuantile(1);
 
-private Normal() {}
+    private Normal() {}
 
     /** {@return the number below which the distribution has this much of its probability, as Oasis rounds it} */
     static double quantile(double probability) {
@@ -36,7 +36,7 @@ private Normal() {}
             double position = Math.min(probability, 1 - probability) * GRID;
             int point = (int) position;
             double outer = point == 0 && probability > TAIL ? -HIGHEST : LOWER_TAIL[point];
-double z = outer + (position - point) * (LOWER_TAIL[point + 1] - outer);
+            double z = outer + (position - point) * (LOWER_TAIL[point + 1] - outer);
             return probability < TAIL ? z : -z;
         }
         return interpolate(QUANTILES, (int) (probability * GRID) * (PIECES / GRID));
