@@ -2,6 +2,9 @@ package idem.oasis;
 
 import idem.oasis.financial.Calculator;
 import idem.oasis.financial.Programme;
+import idem.oasis.financial.Stage;
+import idem.oasis.financial.Tree;
+import idem.oasis.financial.TreeCalculator;
 import idem.oasis.model.Hazard;
 import idem.oasis.model.Losses;
 import idem.oasis.reports.EventLoss;
@@ -46,12 +49,16 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
         int width = Math.min(analysis.columns(), COLUMNS_AT_ONCE);
         GroundUp groundUp = new GroundUp(analysis.portfolio(), analysis.sampling(), width);
         List<Losses> stages = new ArrayList<>(List.of(groundUp.losses()));
-        List<Calculator> calculators = new ArrayList<>();
+        List<Stage> calculators = new ArrayList<>();
         for (Programme programme : analysis.programmes()) {
             calculators.add(new Calculator(programme, stages.getLast()));
             stages.add(calculators.getLast().outputs());
         }
-        List<Summariser> summarisers = new ArrayList<>();
+        for (Tree tree : analysis.trees()) {
+calculators.add(new TreeCalculator(tree, groundUp.losses()));
+stages.add(calculators.getLast().outputs());
+}
+List<Summariser> summarisers = new ArrayList<>();
         for (SummarySet set : analysis.summarySets()) {
             summarisers.add(new Summariser(set, stages.get(set.stage()), analysis.columns()));
         }
@@ -59,7 +66,7 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
 
         for (Hazard hazard : hazards) {
             groundUp.begin(hazard);
-            for (Calculator calculator : calculators) {
+            for (Stage calculator : calculators) {
                 calculator.begin();
             }
             for (Summariser summariser : summarisers) {
@@ -68,7 +75,7 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
             for (int first = 0; first < analysis.columns(); first += width) {
                 int count = Math.min(width, analysis.columns() - first);
                 groundUp.compute(first, count);
-                for (Calculator calculator : calculators) {
+                for (Stage calculator : calculators) {
                     calculator.compute(count);
                 }
                 for (Summariser summariser : summarisers) {

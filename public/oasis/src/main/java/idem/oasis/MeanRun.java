@@ -3,6 +3,7 @@ package idem.oasis;
 import idem.api.InvalidInputException;
 import idem.api.Wiring;
 import idem.oasis.financial.Programme;
+import idem.oasis.financial.Tree;
 import idem.oasis.model.Footprint;
 import idem.oasis.model.Hazard;
 import idem.oasis.model.Items;
@@ -14,6 +15,7 @@ import idem.oasis.reports.SummarySet;
 import idem.oasis.sampling.PerilRule;
 import idem.oasis.sampling.Sampling;
 import idem.oasis.tables.Folder;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Mean ground-up and insured losses from {@code model/} and {@code portfolio/}, with no samples and no settings. */
@@ -43,10 +45,14 @@ final class MeanRun {
         List<Hazard> hazards = Footprint.read(folder, MODEL + "footprint", eventIds, portfolio.cellIds());
         folder.refuseUnread(harmless + "|.*/RI_\\d+/.*");
 
-        List<SummarySet> sets =
-                List.of(SummarySet.whole(0, items.size()), SummarySet.whole(1, policies.outputIds().length));
-        EventLoop loop =
-                new EventLoop(wiring, new Analysis(portfolio, NO_SAMPLES, List.of(policies), sets, 1, false), hazards);
+// Trees add up in an order that stays the same from one version to the next, and so do the results' last digits.
+List<Tree> trees = new ArrayList<>(List.of(Tree.ofCoverages(items)));
+policies.tree().ifPresent(trees::add);
+List<Programme> programmes = policies.tree().isPresent() ? List.of() : List.of(policies);
+List<SummarySet> sets = programmes.isEmpty()
+? List.of(SummarySet.whole(1, 1), SummarySet.whole(2, 1))
+: List.of(SummarySet.whole(2, 1), SummarySet.whole(1, policies.outputIds().length));
+EventLoop loop = new EventLoop(wiring, new Analysis(portfolio, NO_SAMPLES, programmes, trees, sets, 1, false), hazards);
         loop.report("gul", 0, new MeanReport("gul", timeline, returnPeriods));
         loop.report("il", 1, new MeanReport("il", timeline, returnPeriods));
     }

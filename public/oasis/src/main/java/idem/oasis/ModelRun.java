@@ -101,7 +101,7 @@ final class ModelRun {
 
         int columns = Losses.FIRST_SAMPLE + sampling.samples();
         EventLoop loop =
-                new EventLoop(wiring, new Analysis(portfolio, sampling, programmes, sets, columns, streamed), hazards);
+                new EventLoop(wiring, new Analysis(portfolio, sampling, programmes, List.of(), sets, columns, streamed), hazards);
         for (int set = 0; set < sets.size(); set++) {
             loop.report(name(settings.requests().get(set)), set, reports.get(set));
         }

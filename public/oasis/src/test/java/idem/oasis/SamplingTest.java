@@ -44,9 +44,9 @@ class SamplingTest {
     }
 
     /**
- * Samples 29 and 30 are on either side of the end of the first columns that are worked out together. The correlated
- * numbers here are exact, and Oasis's grid of quantiles moves them by up to 10⁻⁵.
- */
+     * Samples 29 and 30 are on either side of the end of the first columns that are worked out together. The correlated
+     * numbers here are exact, and Oasis's grid of quantiles moves them by up to 10⁻⁵.
+     */
     @ParameterizedTest
     @CsvSource({
         "0, 1, 120.3931, 316.3773, 446.2550, 157.5787, 945.8918",

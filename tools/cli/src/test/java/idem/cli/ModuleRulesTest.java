@@ -52,9 +52,8 @@ class ModuleRulesTest {
     @Test
     void examplesSeeOnlyWhatAnyProgramSees() {
         seesOnly("examples", "api");
-        noClasses()
-                .that()
-                .resideInAPackage("idem.examples..")
+seesOnly("oasis", "api");
+noClasses().that().resideInAnyPackage("idem.examples..", "idem.oasis..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("idem.api.spi..")

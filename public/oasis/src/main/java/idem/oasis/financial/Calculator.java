@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Runs a programme on one event after another. It visits only the nodes that an event's losses reach. */
-public final class Calculator {
+public final class Calculator implements Stage {
     /** The nodes of one level that the event reaches, and the struck inputs of each. */
     private record Reached(int[] nodes, Groups inputs) {}
 
@@ -39,12 +39,12 @@ public final class Calculator {
         slots = new Slots(programme.layers().length);
     }
 
-    /** {@return the losses, whose rows {@link #begin} chooses, and whose values {@link #compute} fills} */
+    @Override
     public Losses outputs() {
         return outputs;
     }
 
-    /** Begins an event, once the inputs' rows are chosen. */
+    @Override
     public void begin() {
         sheet.begin(inputs, programme.layers());
         reached.clear();
@@ -67,7 +67,8 @@ public final class Calculator {
         }
     }
 
-    public void compute(int columns) {
+    @Override
+public void compute(int columns) {
         sheet.load(inputs, columns);
         nodes.reset();
         for (int i = 0; i < programme.levels().size(); i++) {

@@ -62,6 +62,8 @@ final class ProgrammeReader {
 
     Programme read(boolean numbered, boolean net, boolean byGroundUp) {
         List<Level> levels = new ArrayList<>();
+List<Tree.Tier> tiers = new ArrayList<>();
+boolean isTree = !numbered && isTree();
         Map<Long, Integer> below = inputs;
         int[] nodeOf = IntStream.range(0, inputIds.length).toArray();
         long[] belowIds = inputIds;
@@ -77,7 +79,10 @@ final class ProgrammeReader {
                                     + ", which is " + expected);
                 }
             }
-            nodeOf = above;
+            if (isTree) {
+tiers.add(tier(level.getValue(), below.size(), nodeOf, above));
+}
+nodeOf = above;
             belowIds = level.getValue().keySet().stream()
                     .mapToLong(Long::longValue)
                     .toArray();
@@ -93,8 +98,33 @@ final class ProgrammeReader {
             firstOutput[input + 1] = firstOutput[input] + (net ? 1 : layers[input]);
         }
         long[] outputIds = numbered ? readOutputs(firstOutput, net) : new long[firstOutput[inputIds.length]];
-        return new Programme(levels, terms, nodeOf, layers, firstOutput, outputIds, net, byGroundUp);
-    }
+        return new Programme(levels, terms, nodeOf, layers, firstOutput, outputIds, net, byGroundUp, isTree ? Optional.of(new Tree(tiers, terms)) : Optional.empty());
+}
+
+private boolean isTree() {
+return Arrays.stream(lastNamed).allMatch(level -> level == Long.MIN_VALUE)
+&& terms.stream().noneMatch(Terms::needsBalance)
+&& nodes.headMap(nodes.lastKey()).values().stream().flatMap(level -> level.values().stream()).allMatch(node -> node.termsByLayer().size() == 1);
+}
+
+/** Takes each input's node in the level below, and in this one. */
+private Tree.Tier tier(Map<Long, Node> level, int nodesBelow, int[] below, int[] nodeOf) {
+int[] fed = new int[nodesBelow];
+for (int input = 0; input < nodeOf.length; input++) {
+fed[below[input]] = nodeOf[input];
+}
+int[] starts = new int[level.size() + 1];
+List<Integer> allTerms = new ArrayList<>();
+int number = 0;
+for (Node node : level.values()) {
+allTerms.addAll(node.termsByLayer().values());
+starts[++number] = allTerms.size();
+}
+Groups members = Groups.of(nodeOf, nodeOf.length, level.size());
+double[] values = new double[level.size()];
+Arrays.setAll(values, node -> insuredValue(members.get(node)));
+return new Tree.Tier(fed, new Groups(starts, allTerms.stream().mapToInt(Integer::intValue).toArray()), values);
+}
 
     private void readLinks(Rows rows) {
         while (rows.next()) {
@@ -146,7 +176,7 @@ final class ProgrammeReader {
                 }
                 int[] fed = direct
                         ? new int[] {source}
-                        : Arrays.copyOfRange(members.members(), members.starts()[source], members.starts()[source + 1]);
+                        : members.get(source);
                 for (int input : fed) {
                     if (nodeOf[input] >= 0) {
                         throw badLink(feed, "is repeated in level " + levelId);
@@ -174,7 +204,7 @@ final class ProgrammeReader {
         int active = 0;
         int number = 0;
         for (Map.Entry<Long, Node> node : level.entrySet()) {
-            int[] fed = Arrays.copyOfRange(members.members(), members.starts()[number], members.starts()[++number]);
+            int[] fed = members.get(number++);
             Map<Long, Integer> own = node.getValue().termsByLayer();
             boolean idle =
                     own.values().stream().allMatch(profile -> terms.get(profile).changesNothing());

@@ -40,7 +40,7 @@ final class ExceedanceTables {
             for (boolean aggregate : new boolean[] {false, true}) {
                 if (isWanted(method, aggregate)) {
                     List<Observations.Point> curve =
-                            observe(periods, method, aggregate).exceedance(returnPeriods);
+                            curve(observe(periods, method, aggregate));
                     write(overall, new int[] {periods.summaryId(), method}, aggregate, false, curve);
                     write(overall, new int[] {periods.summaryId(), method}, aggregate, true, curve);
                 }
@@ -57,7 +57,7 @@ final class ExceedanceTables {
         List<List<Observations.Point>> curves = new ArrayList<>();
         for (int sample = 0; sample < samples; sample++) {
             curves.add(
-                    periods.observe(aggregate, Losses.FIRST_SAMPLE + sample, 1).exceedance(returnPeriods));
+                    curve(periods.observe(aggregate, Losses.FIRST_SAMPLE + sample, 1)));
         }
         for (boolean tailMeans : new boolean[] {false, true}) {
             for (int sample = 0; sample < samples; sample++) {
@@ -66,7 +66,11 @@ final class ExceedanceTables {
         }
     }
 
-    private boolean isWanted(int method, boolean aggregate) {
+    private List<Observations.Point> curve(Observations losses) {
+return returnPeriods.length == 0 ? losses.atEachLoss() : losses.at(returnPeriods);
+}
+
+private boolean isWanted(int method, boolean aggregate) {
         if (method == 1) {
             return isWanted(2, aggregate) || isWanted(3, aggregate) || isWanted(4, aggregate);
         }

@@ -1,49 +1,48 @@
 package idem.oasis.reports;
 
 import idem.api.Publisher;
-import idem.oasis.model.Losses;
 import idem.oasis.model.Timeline;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The three tables of a run without samples: {@code KIND_elt.csv}, {@code KIND_aal.csv} and {@code KIND_ept.csv}. */
 public record MeanReport(String kind, Timeline timeline, double[] returnPeriods) implements Report {
     @Override
     public void publish(List<EventLoss> losses, Publisher results) {
         Table events = new Table("EventId,Loss");
+        Map<Integer, Double> byEvent = new HashMap<>();
         for (EventLoss loss : losses) {
-            if (loss.mean() > 0) {
-                events.whole(loss.eventId()).sixPlaces(loss.mean()).endRow();
-            }
+            events.whole(loss.eventId()).sixPlaces(loss.mean()).endRow();
+            byEvent.put(loss.event(), loss.mean());
         }
         results.publish(kind + "_elt.csv", events.bytes());
 
-        PeriodLosses years = PeriodLosses.of(losses, PeriodLosses.byEvent(timeline), timeline.periods());
-        Observations totals = years.observe(true, Losses.MEAN, 1);
+        double[] largest = new double[timeline.periods()];
+        double[] totals = new double[timeline.periods()];
+        for (Timeline.Occurrence occurrence : timeline.occurrences()) {
+            double loss = byEvent.getOrDefault(occurrence.event(), 0.0);
+            largest[occurrence.period() - 1] = Math.max(largest[occurrence.period() - 1], loss);
+            totals[occurrence.period() - 1] += loss;
+        }
+        Observations years = new Observations(totals, totals.length);
         Table average = new Table("MeanLoss,SDLoss");
-        average.sixPlaces(totals.mean()).sixPlaces(totals.deviation()).endRow();
+        average.sixPlaces(years.mean()).sixPlaces(years.deviation()).endRow();
         results.publish(kind + "_aal.csv", average.bytes());
 
         Table exceedance = new Table("EPType,ReturnPeriod,Loss");
-        if (returnPeriods.length > 0) {
-            for (boolean aggregate : new boolean[] {false, true}) {
-                List<Observations.Point> curve =
-                        years.observe(aggregate, Losses.MEAN, 1).exceedance(returnPeriods);
-                for (Observations.Point point : curve) {
-                    exceedance
-                            .whole(aggregate ? 3 : 1)
-                            .sixPlaces(point.returnPeriod())
-                            .sixPlaces(point.loss())
-                            .endRow();
-                }
-                for (Observations.Point point : curve) {
-                    exceedance
-                            .whole(aggregate ? 4 : 2)
-                            .sixPlaces(point.returnPeriod())
-                            .sixPlaces(point.tailMean())
-                            .endRow();
-                }
-            }
-        }
+        write(exceedance, 1, new Observations(largest, largest.length).at(returnPeriods));
+        write(exceedance, 3, years.at(returnPeriods));
         results.publish(kind + "_ept.csv", exceedance.bytes());
+    }
+
+    /** Writes the losses as {@code type}, and then the tail means as the next. */
+    private static void write(Table table, int type, List<Observations.Point> curve) {
+        for (Observations.Point point : curve) {
+            table.whole(type).sixPlaces(point.returnPeriod()).sixPlaces(point.loss()).endRow();
+        }
+        for (Observations.Point point : curve) {
+            table.whole(type + 1).sixPlaces(point.returnPeriod()).sixPlaces(point.tailMean()).endRow();
+        }
     }
 }

@@ -56,28 +56,36 @@ final class Observations {
         return rank > losses.length ? 0 : losses[losses.length - (int) rank];
     }
 
-    /** {@return the curve at those of some return periods that there are enough observations for, or if there are none, at each loss} */
-    List<Point> exceedance(double[] returnPeriods) {
-        List<Point> points = new ArrayList<>();
-        double total = (double) count;
-        double[] above = new double[losses.length + 1];
-        for (int rank = 1; rank <= losses.length; rank++) {
-            above[rank] = above[rank - 1] + ranked(rank);
-            if (returnPeriods.length == 0 && ranked(rank) > 0) {
-                points.add(new Point(total / rank, ranked(rank), above[rank] / rank));
-            }
-        }
-        for (double period : returnPeriods) {
-            if (period <= total) {
-                double rank = Math.ceil(total / period);
-                double loss = ranked((long) rank);
-                if (rank > 1) {
-                    double fraction = (period - total / rank) / (total / (rank - 1) - total / rank);
-                    loss += fraction * (ranked((long) rank - 1) - loss);
-                }
-                points.add(new Point(period, loss, (above[(int) Math.min(rank - 1, losses.length)] + loss) / rank));
-            }
-        }
-        return points;
-    }
+/** {@return the curve at each loss above zero} */
+List<Point> atEachLoss() {
+List<Point> points = new ArrayList<>();
+double sum = 0;
+for (int rank = 1; ranked(rank) > 0; rank++) {
+sum += ranked(rank);
+points.add(new Point((double) count / rank, ranked(rank), sum / rank));
+}
+return points;
+}
+
+/** {@return the curve at those of some return periods that there are enough observations for} */
+List<Point> at(double[] returnPeriods) {
+List<Point> points = new ArrayList<>();
+double total = (double) count;
+for (double period : returnPeriods) {
+if (period <= total) {
+double rank = Math.ceil(total / period);
+double loss = ranked((long) rank);
+if (rank > 1) {
+double fraction = (period - total / rank) / (total / (rank - 1) - total / rank);
+loss += fraction * (ranked((long) rank - 1) - loss);
+}
+double above = 0;
+for (int i = (int) Math.max(0, losses.length - (rank - 1)); i < losses.length; i++) {
+above += losses[i];
+}
+points.add(new Point(period, loss, (above + loss) / rank));
+}
+}
+return points;
+}
 }

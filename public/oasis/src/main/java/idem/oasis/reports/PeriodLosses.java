@@ -30,7 +30,7 @@ record PeriodLosses(int summaryId, int periods, List<double[]> largest, List<dou
                 }
             }
         }
-        int summaryId = losses.isEmpty() ? 1 : losses.getFirst().summaryId();
+        int summaryId = losses.getFirst().summaryId();
         return new PeriodLosses(
                 summaryId, periods, new ArrayList<>(largest.values()), new ArrayList<>(totals.values()));
     }

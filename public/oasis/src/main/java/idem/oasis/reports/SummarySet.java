@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * One way of grouping the losses of one stage.
  *
- * @param stage 0 for the items' ground-up losses, and n for the outputs of the nth programme
+ * @param stage 0 for the items' ground-up losses, and n for the outputs of the nth stage after them
  * @param summaryOf each item's or output's summary, numbered from 0
  * @param riskOf each one's pair of building and summary, numbered from 0; empty if the buildings are not known
  */

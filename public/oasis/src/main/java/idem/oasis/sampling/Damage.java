@@ -28,12 +28,15 @@ final class Damage {
         intensityBounds = new double[byIntensity.length];
         double[] probabilities = new double[bins.size()];
         double chanceSoFar = 0;
+double exactMean = 0;
         for (int i = 0; i < intensities.length; i++) {
             double[] given = blend(exposure, intensities[i], portfolio, sampling);
-            for (int bin = 0; bin < given.length; bin++) {
-
-                probabilities[bin] += sampling.round(given[bin] * chances[i]);
-            }
+            double meanGiven = 0;
+for (int bin = 0; bin < given.length; bin++) {
+probabilities[bin] += sampling.round(given[bin] * chances[i]);
+meanGiven += given[bin] * bins.get(bin).mean();
+}
+exactMean += meanGiven * chances[i];
             if (apart) {
                 byIntensity[i] = new DamageCdf(given, bins, sampling);
                 chanceSoFar += chances[i];
@@ -43,7 +46,7 @@ final class Damage {
         overall = new DamageCdf(probabilities, bins, sampling);
         unit = overall.worstBin().unit();
         largest = overall.worstBin().to();
-        mean = overall.moment(1);
+        mean = sampling.singlePrecision() ? overall.moment(1) : exactMean;
     }
 
     /** {@return the damage to a kind of item that this one's damage bins drive, as intensities drive others} */

@@ -43,7 +43,7 @@ final class DamageCdf {
         for (int bin = 0; bin < probabilities.length; bin++) {
             sum += probabilities[bin];
             boolean complete = sampling.singlePrecision() && bounds[count] >= COMPLETE;
-            double height = sampling.singlePrecision() ? sampling.round(sum) - bounds[count] : probabilities[bin];
+            double height = sampling.round(sum) - bounds[count];
             if (!complete && height > 0) {
                 heights[bin] = height;
                 bins[count++] = bin;

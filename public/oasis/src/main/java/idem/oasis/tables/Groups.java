@@ -1,12 +1,14 @@
 package idem.oasis.tables;
 
+import java.util.Arrays;
+
 /**
  * Some numbers from 0, sorted into groups.
  *
- * @param starts group g is {@code members} from {@code starts[g]} up to {@code starts[g + 1]}, ascending
+ * @param starts group g is {@code members} from {@code starts[g]} up to {@code starts[g + 1]}
  */
 public record Groups(int[] starts, int[] members) {
-    /** Puts each number below {@code count} in the group that {@code groupOf} gives it, unless that is negative. */
+    /** Puts each number below {@code count} in the group that {@code groupOf} gives it, unless that is negative. Each group ascends. */
     public static Groups of(int[] groupOf, int count, int groups) {
         int[] starts = new int[groups + 1];
         for (int member = 0; member < count; member++) {
@@ -27,7 +29,11 @@ public record Groups(int[] starts, int[] members) {
         return new Groups(starts, members);
     }
 
-    public int size(int group) {
+    public int[] get(int group) {
+return Arrays.copyOfRange(members, starts[group], starts[group + 1]);
+}
+
+public int size(int group) {
         return starts[group + 1] - starts[group];
     }
 }
