@@ -7,7 +7,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
-- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
+- [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
+- [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
+- [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.

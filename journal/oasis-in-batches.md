@@ -1,5 +1,7 @@
 # Oasis: events in batches of 64
 
+This design was [replaced](oasis-as-tasks.md). Its code is in `b6d3a6d5`.
+
 **Problem.** With an object for each item, coverage and node of the terms, a portfolio of 40,000 items is 106,000
 objects. A node must add all its inputs for an event before it can apply its terms, and it can't know who has a loss.
 

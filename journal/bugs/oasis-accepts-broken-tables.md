@@ -12,7 +12,7 @@ lower node feeds exactly one node, that terms belong to a node, and that a node'
 bounded. Rows whose loss leaves sound tables can't be missed: the last layer of a top node, an occurrence, or a whole
 distribution. An occurrence that is listed twice counts twice, as in Oasis.
 
-**Test.** `OasisTest.aBadRowIsRefusedWithItsLine`, `aMissingRowIsRefused` and `termsWithoutAnyLinksAreRefused`.
+**Test.** `MeanLossesTest.aBadRowIsRefusedWithItsLine`, `aMissingRowIsRefused` and `termsWithoutAnyLinksAreRefused`.
 `anEmptyTableGivesNoInsuredLoss` required a loss of 0 for terms without any links, which is this bug; it now empties both tables.
 
 **Cost.** The wiring remembers the footprint rows that it uses, while it reads them; not measured.

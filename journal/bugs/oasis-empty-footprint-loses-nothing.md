@@ -8,7 +8,7 @@
 
 **Fix.** The events, occurrences, footprint, vulnerability, damage bins, coverages and items must each have a row.
 
-**Test.** `OasisTest.aTableWithOnlyItsHeaderIsRefused`, which failed for all seven without the fix. It replaces
+**Test.** `MeanLossesTest.aTableWithOnlyItsHeaderIsRefused`, which failed for all seven without the fix. It replaces
 `noEventsGiveNoInsuredLoss`, which asked for the wrong behaviour.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ into two files gave the losses of the first.
 value is multiplied by its positive `n_building`. A negative count asks for each building's own site terms, which the program can't
 apply, so that is refused.
 
-**Test.** `OasisTest.aCoverageLosesAsMuchAsAllItsBuildings`, `buildingCountsThatCannotBeAppliedAreRefused` and
+**Test.** `MeanLossesTest.aCoverageLosesAsMuchAsAllItsBuildings`, `buildingCountsThatCannotBeAppliedAreRefused` and
 `aTableThatIsNotKnownToBeHarmlessIsRefused`. Each failed without the fix.
 
 **Cost.** A folder with a stray table no longer runs until that table is moved out.

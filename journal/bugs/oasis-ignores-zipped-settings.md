@@ -8,6 +8,6 @@
 
 **Fix.** It looks for both names, for every example. No other example has an optional table.
 
-**Test.** `OasisTest.zippingEveryTableChangesNothing`.
+**Test.** `MeanLossesTest.zippingEveryTableChangesNothing`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** `Programme` refuses a `layer_id` other than 1 below the top level, and a node or an item that feeds two nodes, which
 would be paid twice in the same way.
 
-**Test.** `OasisTest.aBadRowIsRefusedWithItsLine`. PiWind still matches.
+**Test.** `MeanLossesTest.layersBelowTheTopAreKeptApart`, now that they are computed. PiWind still matches.
 
 **Cost.** Such portfolios are refused, and not computed.

@@ -10,6 +10,6 @@
 refuses the tables that Oasis would apply and this model does not, such as `periods` and `lossfactors`. That list is from
 knowledge of Oasis's file names; Oasis was not run. `analysis_settings.json` is not read, as the page on the examples says.
 
-**Test.** `OasisTest.damageThatIsNotARatioIsRefused` and `aTableThatWouldChangeTheLossesIsNotPassedOver`.
+**Test.** `MeanLossesTest.damageThatIsAnAmountIsNotTakenForARatio` and `aTableThatWouldChangeTheLossesIsNotPassedOver`.
 
 **Cost.** Such models are refused, and not computed.

@@ -8,6 +8,6 @@
 
 **Fix.** Such input is refused, unless it has no items.
 
-**Test.** `OasisTest.itemsWithoutAnyProgrammeAreRefused`. It replaces a case of `anEmptyTableGivesNoInsuredLoss`, which demanded this bug, against [the manual](../../docs/examples.md).
+**Test.** `MeanLossesTest.itemsWithoutAnyProgrammeAreRefused`. It replaces a case of `anEmptyTableGivesNoInsuredLoss`, which demanded this bug, against [the manual](../../docs/examples.md).
 
 **Cost.** None.

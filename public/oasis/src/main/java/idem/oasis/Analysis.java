@@ -20,6 +20,6 @@ public record Analysis(
         Sampling sampling,
         List<Programme> programmes,
         List<Tree> trees,
-List<SummarySet> summarySets,
+        List<SummarySet> summarySets,
         int columns,
         boolean streamed) {}

@@ -55,10 +55,10 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
             stages.add(calculators.getLast().outputs());
         }
         for (Tree tree : analysis.trees()) {
-calculators.add(new TreeCalculator(tree, groundUp.losses()));
-stages.add(calculators.getLast().outputs());
-}
-List<Summariser> summarisers = new ArrayList<>();
+            calculators.add(new TreeCalculator(tree, groundUp.losses()));
+            stages.add(calculators.getLast().outputs());
+        }
+        List<Summariser> summarisers = new ArrayList<>();
         for (SummarySet set : analysis.summarySets()) {
             summarisers.add(new Summariser(set, stages.get(set.stage()), analysis.columns()));
         }

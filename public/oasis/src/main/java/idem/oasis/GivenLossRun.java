@@ -38,7 +38,7 @@ public final class GivenLossRun {
                 .withReinsurance(folder, Programme.reinsuranceDirectories(folder, ModelRun.PORTFOLIO));
         Map<Long, Integer> positions = Items.positions(items.ids());
         Map<Trial, Map<Integer, Double>> trials = new LinkedHashMap<>();
-        Rows rows = folder.openText(LOSSES).filled();
+        Rows rows = folder.openText(LOSSES, "event_id").filled();
         boolean numbered = rows.has(TRIAL);
         while (rows.next()) {
             Trial trial = new Trial(rows.longInteger("event_id"), numbered ? rows.longInteger(TRIAL) : 0);

@@ -33,7 +33,8 @@ final class MeanRun {
                 .years(folder.takes(MODEL + "occurrence", ".bin") ? 0 : 1000);
         long[] eventIds = Footprint.eventIds(folder, MODEL + "events");
         Timeline timeline = Timeline.read(folder, MODEL + "occurrence", eventIds, years, false);
-        double[] returnPeriods = ModelRun.returnPeriods(folder.open(MODEL + "returnperiods", ModelRun.RETURN_PERIODS));
+        double[] returnPeriods =
+                ModelRun.returnPeriods(folder.open(MODEL + "returnperiods", "return_period", ModelRun.RETURN_PERIODS));
         Vulnerabilities model = new Vulnerabilities(folder, MODEL, MODEL + "vulnerability", false);
         Items items = Items.read(folder, PORTFOLIO, false, model::knows);
         if (folder.has(PORTFOLIO + "coverage_buildings") && model.hasAmounts()) {
@@ -45,14 +46,16 @@ final class MeanRun {
         List<Hazard> hazards = Footprint.read(folder, MODEL + "footprint", eventIds, portfolio.cellIds());
         folder.refuseUnread(harmless + "|.*/RI_\\d+/.*");
 
-// Trees add up in an order that stays the same from one version to the next, and so do the results' last digits.
-List<Tree> trees = new ArrayList<>(List.of(Tree.ofCoverages(items)));
-policies.tree().ifPresent(trees::add);
-List<Programme> programmes = policies.tree().isPresent() ? List.of() : List.of(policies);
-List<SummarySet> sets = programmes.isEmpty()
-? List.of(SummarySet.whole(1, 1), SummarySet.whole(2, 1))
-: List.of(SummarySet.whole(2, 1), SummarySet.whole(1, policies.outputIds().length));
-EventLoop loop = new EventLoop(wiring, new Analysis(portfolio, NO_SAMPLES, programmes, trees, sets, 1, false), hazards);
+        // Trees add up in an order that stays the same from one version to the next, and so do the results' last
+        // digits.
+        List<Tree> trees = new ArrayList<>(List.of(Tree.ofCoverages(items)));
+        policies.tree().ifPresent(trees::add);
+        List<Programme> programmes = policies.tree().isPresent() ? List.of() : List.of(policies);
+        List<SummarySet> sets = programmes.isEmpty()
+                ? List.of(SummarySet.whole(1, 1), SummarySet.whole(2, 1))
+                : List.of(SummarySet.whole(2, 1), SummarySet.whole(1, policies.outputIds().length));
+        EventLoop loop =
+                new EventLoop(wiring, new Analysis(portfolio, NO_SAMPLES, programmes, trees, sets, 1, false), hazards);
         loop.report("gul", 0, new MeanReport("gul", timeline, returnPeriods));
         loop.report("il", 1, new MeanReport("il", timeline, returnPeriods));
     }

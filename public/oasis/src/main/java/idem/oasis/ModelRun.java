@@ -100,8 +100,8 @@ final class ModelRun {
         folder.refuseUnread(harmless + "|" + unwanted(directories.size()));
 
         int columns = Losses.FIRST_SAMPLE + sampling.samples();
-        EventLoop loop =
-                new EventLoop(wiring, new Analysis(portfolio, sampling, programmes, List.of(), sets, columns, streamed), hazards);
+        EventLoop loop = new EventLoop(
+                wiring, new Analysis(portfolio, sampling, programmes, List.of(), sets, columns, streamed), hazards);
         for (int set = 0; set < sets.size(); set++) {
             loop.report(name(settings.requests().get(set)), set, reports.get(set));
         }
@@ -148,7 +148,7 @@ final class ModelRun {
                 ? SummarySet.read(folder, table, request.setId(), stage, ids)
                 : SummarySet.whole(stage, ids.length);
         return stage < 2 && request.wants("elt_sample") && folder.has(prefix + "_summary_map")
-                ? set.withRisks(folder.openText(prefix + "_summary_map"), ids)
+                ? set.withRisks(folder.openText(prefix + "_summary_map", "loc_id"), ids)
                 : set;
     }
 
@@ -171,7 +171,7 @@ final class ModelRun {
                     samples,
                     timeline,
                     listed
-                            ? returnPeriods(folder.open(table("returnperiods"), RETURN_PERIODS)
+                            ? returnPeriods(folder.open(table("returnperiods"), "return_period", RETURN_PERIODS)
                                     .filled())
                             : new double[0],
                     quantiles,
@@ -186,7 +186,7 @@ final class ModelRun {
 
     private double[] quantiles() {
         List<Double> quantiles = new ArrayList<>();
-        Rows rows = folder.open(table("quantile"), "quantile:f").filled();
+        Rows rows = folder.open(table("quantile"), "quantile", "quantile:f").filled();
         while (rows.next()) {
             quantiles.add(rows.number("quantile", 1));
         }

@@ -17,16 +17,16 @@ final class Options {
 
     /** Reads the file, which may set any of {@code keys} to a whole number. */
     Options(Input input, List<String> keys) {
-        if (!input.files().contains(FILE) && !input.files().contains(FILE + ".gz")) {
+        if (!input.has(FILE)) {
             return;
         }
         Csv rows = Csv.open(input, FILE, "key", "value");
         while (rows.next()) {
-            if (!keys.contains(rows.text("key"))) {
+            if (!keys.contains(rows.trimmed("key"))) {
                 throw rows.mustBe("key", "one of " + String.join(", ", keys));
             }
-            if (values.put(rows.text("key"), rows.longInteger("value")) != null) {
-                throw rows.invalid(rows.text("key") + " is set twice");
+            if (values.put(rows.trimmed("key"), rows.longInteger("value")) != null) {
+                throw rows.invalid(rows.trimmed("key") + " is set twice");
             }
         }
     }

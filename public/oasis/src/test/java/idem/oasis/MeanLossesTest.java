@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -184,11 +185,19 @@ class MeanLossesTest {
         assertThat(folder.run().rows("gul_elt")).isEqualTo("1,200 5,200 130,900");
     }
 
-    /** The layers below the top are fed 150 and 250 by item 1 in event 1, and 400 and 500 in event 130. */
+    /** Layer 2 no longer has item 1's deductible of 100, so it pays 500 of event 130, where it paid 400. */
     @Test
     void layersBelowTheTopAreKeptApart() throws Exception {
         folder.addRow("portfolio/fm_policytc.csv", "1,1,2,1");
         assertThat(folder.run().rows("il_elt")).isEqualTo("1,50 130,1000");
+    }
+
+    @Test
+    void aTableMayHaveATitleAndCapitals() throws Exception {
+        String table = folder.text("portfolio/items.csv").toUpperCase(Locale.ROOT);
+        folder.files.remove("portfolio/items.csv");
+        folder.text("portfolio/ITEMS.CSV", "Items for 2027\n" + table);
+        assertThat(folder.run().rows("il_aal")).isEqualTo("250,467.261526");
     }
 
     @Test

@@ -3,7 +3,10 @@ package idem.oasis;
 import static idem.oasis.OasisFolder.binary;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,7 +130,31 @@ class ReportsTest {
     void aBinaryFileThatIsCutShortIsRefused() {
         useBinaryForms();
         folder.files.put("static/footprint.bin", binary(2, 0, 10, 1, 1f, 11, 1, 1f, 10, 2));
-        folder.assertRefused("static/footprint.bin: does not hold whole records");
+        folder.assertRefused("static/footprint.bin: is cut short: its index puts event_id 2 beyond its end");
+        folder.files.put("input/items.bin", binary(1, 1, 10, 1, 5, 2, 2));
+        folder.assertRefused("input/items.bin: does not hold whole records");
+    }
+
+    @Test
+    void aZippedFootprintGivesTheSameBytes() throws Exception {
+        OasisFolder.Results fromText = folder.run();
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        zipped.writeBytes(binary(2, 2));
+        long first = append(zipped, binary(10, 1, 1f, 11, 1, 1f));
+        long second = append(zipped, binary(10, 2, 1f));
+        folder.files.remove("static/footprint.csv");
+        folder.files.put("static/footprint.bin.z", zipped.toByteArray());
+        folder.files.put("static/footprint.idx.z", binary(1, 8L, first, 24L, 2, 8 + first, second, 12L));
+        assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(fromText.files());
+    }
+
+    /** {@return how many bytes the zlib stream takes} */
+    private static long append(ByteArrayOutputStream file, byte[] rows) throws IOException {
+        int before = file.size();
+        try (DeflaterOutputStream stream = new DeflaterOutputStream(file)) {
+            stream.write(rows);
+        }
+        return file.size() - before;
     }
 
     @ParameterizedTest

@@ -52,8 +52,10 @@ class ModuleRulesTest {
     @Test
     void examplesSeeOnlyWhatAnyProgramSees() {
         seesOnly("examples", "api");
-seesOnly("oasis", "api");
-noClasses().that().resideInAnyPackage("idem.examples..", "idem.oasis..")
+        seesOnly("oasis", "api");
+        noClasses()
+                .that()
+                .resideInAnyPackage("idem.examples..", "idem.oasis..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("idem.api.spi..")

@@ -68,7 +68,7 @@ public final class Calculator implements Stage {
     }
 
     @Override
-public void compute(int columns) {
+    public void compute(int columns) {
         sheet.load(inputs, columns);
         nodes.reset();
         for (int i = 0; i < programme.levels().size(); i++) {

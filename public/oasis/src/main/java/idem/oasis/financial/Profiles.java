@@ -43,8 +43,9 @@ final class Profiles {
 
     static Map<Long, Terms> read(Folder folder, String directory) {
         String stepped = directory + "fm_profile_step";
-        Rows rows =
-                folder.has(stepped) ? folder.open(stepped, STEP_LAYOUT) : folder.open(directory + "fm_profile", LAYOUT);
+        Rows rows = folder.has(stepped)
+                ? folder.open(stepped, "calcrule_id", STEP_LAYOUT)
+                : folder.open(directory + "fm_profile", "calcrule_id", LAYOUT);
         String id = rows.either("profile_id", "policytc_id");
         Map<Long, Terms> profiles = new HashMap<>();
         Set<List<Long>> stepIds = new HashSet<>();

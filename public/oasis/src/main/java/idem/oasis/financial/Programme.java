@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param net whether an output is what is left of an input after all its layers, as for reinsurance
  * @param byGroundUp whether the top's losses go back in proportion to the inputs (allocation rule 1), rather than to the
  *     losses of the level below (rules 2 and 3)
-  * @param tree the same nodes as a tree, if they are one and no output is wanted by itself
+ * @param tree the same nodes as a tree, if they are one and no output is wanted by itself
  */
 public record Programme(
         List<Level> levels,
@@ -27,7 +27,7 @@ public record Programme(
         long[] outputIds,
         boolean net,
         boolean byGroundUp,
-Optional<Tree> tree) {
+        Optional<Tree> tree) {
     private static final String REINSURANCE = "RI_";
 
     /**

@@ -49,10 +49,11 @@ final class ProgrammeReader {
         Arrays.fill(layers, 1);
         lastNamed = new long[inputIds.length];
         Arrays.fill(lastNamed, Long.MIN_VALUE);
-        Rows links = folder.open(directory + "fm_programme", "from_agg_id:i level_id:i to_agg_id:i");
+        Rows links = folder.open(directory + "fm_programme", "level_id", "from_agg_id:i level_id:i to_agg_id:i");
         linksFile = links.file();
         readLinks(links);
-        Rows policies = folder.open(directory + "fm_policytc", "level_id:i agg_id:i layer_id:i profile_id:i");
+        Rows policies =
+                folder.open(directory + "fm_policytc", "level_id", "level_id:i agg_id:i layer_id:i profile_id:i");
         termsFile = policies.file();
         readTerms(policies);
         if (nodes.isEmpty()) {
@@ -62,8 +63,8 @@ final class ProgrammeReader {
 
     Programme read(boolean numbered, boolean net, boolean byGroundUp) {
         List<Level> levels = new ArrayList<>();
-List<Tree.Tier> tiers = new ArrayList<>();
-boolean isTree = !numbered && isTree();
+        List<Tree.Tier> tiers = new ArrayList<>();
+        boolean isTree = !numbered && isTree();
         Map<Long, Integer> below = inputs;
         int[] nodeOf = IntStream.range(0, inputIds.length).toArray();
         long[] belowIds = inputIds;
@@ -80,9 +81,9 @@ boolean isTree = !numbered && isTree();
                 }
             }
             if (isTree) {
-tiers.add(tier(level.getValue(), below.size(), nodeOf, above));
-}
-nodeOf = above;
+                tiers.add(tier(level.getValue(), below.size(), nodeOf, above));
+            }
+            nodeOf = above;
             belowIds = level.getValue().keySet().stream()
                     .mapToLong(Long::longValue)
                     .toArray();
@@ -98,33 +99,47 @@ nodeOf = above;
             firstOutput[input + 1] = firstOutput[input] + (net ? 1 : layers[input]);
         }
         long[] outputIds = numbered ? readOutputs(firstOutput, net) : new long[firstOutput[inputIds.length]];
-        return new Programme(levels, terms, nodeOf, layers, firstOutput, outputIds, net, byGroundUp, isTree ? Optional.of(new Tree(tiers, terms)) : Optional.empty());
-}
+        return new Programme(
+                levels,
+                terms,
+                nodeOf,
+                layers,
+                firstOutput,
+                outputIds,
+                net,
+                byGroundUp,
+                isTree ? Optional.of(new Tree(tiers, terms)) : Optional.empty());
+    }
 
-private boolean isTree() {
-return Arrays.stream(lastNamed).allMatch(level -> level == Long.MIN_VALUE)
-&& terms.stream().noneMatch(Terms::needsBalance)
-&& nodes.headMap(nodes.lastKey()).values().stream().flatMap(level -> level.values().stream()).allMatch(node -> node.termsByLayer().size() == 1);
-}
+    private boolean isTree() {
+        return Arrays.stream(lastNamed).allMatch(level -> level == Long.MIN_VALUE)
+                && terms.stream().noneMatch(Terms::needsBalance)
+                && nodes.headMap(nodes.lastKey()).values().stream()
+                        .flatMap(level -> level.values().stream())
+                        .allMatch(node -> node.termsByLayer().size() == 1);
+    }
 
-/** Takes each input's node in the level below, and in this one. */
-private Tree.Tier tier(Map<Long, Node> level, int nodesBelow, int[] below, int[] nodeOf) {
-int[] fed = new int[nodesBelow];
-for (int input = 0; input < nodeOf.length; input++) {
-fed[below[input]] = nodeOf[input];
-}
-int[] starts = new int[level.size() + 1];
-List<Integer> allTerms = new ArrayList<>();
-int number = 0;
-for (Node node : level.values()) {
-allTerms.addAll(node.termsByLayer().values());
-starts[++number] = allTerms.size();
-}
-Groups members = Groups.of(nodeOf, nodeOf.length, level.size());
-double[] values = new double[level.size()];
-Arrays.setAll(values, node -> insuredValue(members.get(node)));
-return new Tree.Tier(fed, new Groups(starts, allTerms.stream().mapToInt(Integer::intValue).toArray()), values);
-}
+    /** Takes each input's node in the level below, and in this one. */
+    private Tree.Tier tier(Map<Long, Node> level, int nodesBelow, int[] below, int[] nodeOf) {
+        int[] fed = new int[nodesBelow];
+        for (int input = 0; input < nodeOf.length; input++) {
+            fed[below[input]] = nodeOf[input];
+        }
+        int[] starts = new int[level.size() + 1];
+        List<Integer> allTerms = new ArrayList<>();
+        int number = 0;
+        for (Node node : level.values()) {
+            allTerms.addAll(node.termsByLayer().values());
+            starts[++number] = allTerms.size();
+        }
+        Groups members = Groups.of(nodeOf, nodeOf.length, level.size());
+        double[] values = new double[level.size()];
+        Arrays.setAll(values, node -> insuredValue(members.get(node)));
+        return new Tree.Tier(
+                fed,
+                new Groups(starts, allTerms.stream().mapToInt(Integer::intValue).toArray()),
+                values);
+    }
 
     private void readLinks(Rows rows) {
         while (rows.next()) {
@@ -174,9 +189,7 @@ return new Tree.Tier(fed, new Groups(starts, allTerms.stream().mapToInt(Integer:
                 if (source == null) {
                     throw badLink(feed, "is not " + (direct ? "the negative of an input's id" : expected));
                 }
-                int[] fed = direct
-                        ? new int[] {source}
-                        : members.get(source);
+                int[] fed = direct ? new int[] {source} : members.get(source);
                 for (int input : fed) {
                     if (nodeOf[input] >= 0) {
                         throw badLink(feed, "is repeated in level " + levelId);
@@ -273,7 +286,7 @@ return new Tree.Tier(fed, new Groups(starts, allTerms.stream().mapToInt(Integer:
 
     /** Oasis lists some outputs for layers that their inputs lack. They go last, and never have a loss. */
     private long[] readOutputs(int[] firstOutput, boolean net) {
-        Rows rows = folder.open(directory + "fm_xref", "output:i agg_id:i layer_id:i");
+        Rows rows = folder.open(directory + "fm_xref", "agg_id", "output:i agg_id:i layer_id:i");
         String column = rows.either("output", "output_id");
         int count = firstOutput[inputIds.length];
         long[] ids = new long[count];

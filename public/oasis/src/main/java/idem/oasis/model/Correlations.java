@@ -25,7 +25,7 @@ record Correlations(
     }
 
     static Correlations read(Folder folder, String table, Items items) {
-        Rows rows = folder.open(table, LAYOUT);
+        Rows rows = folder.open(table, "item_id", LAYOUT);
         Correlations all = none(rows.file(), items.size());
         Map<Long, Integer> positions = Items.positions(items.ids());
         BitSet seen = new BitSet();

@@ -30,7 +30,7 @@ public record DamageBin(int id, double from, double to, double mean, Unit unit) 
     /** Reads the bins by ascending id. The first is always that of no damage, which is added if the model lacks it. */
     static List<DamageBin> read(Folder folder, String table, boolean sampled) {
         Map<Long, DamageBin> bins = new TreeMap<>();
-        Rows rows = folder.open(table, "bin_index:i bin_from:f bin_to:f interpolation:f damage_type:i")
+        Rows rows = folder.open(table, "bin_index", "bin_index:i bin_from:f bin_to:f interpolation:f damage_type:i")
                 .filled();
         while (rows.next()) {
             int type = rows.has("damage_type") ? rows.integer("damage_type", 0, 3) : 0;

@@ -1,5 +1,7 @@
 package idem.oasis.model;
 
+import idem.api.InvalidInputException;
+import idem.api.Zlib;
 import idem.oasis.tables.BinaryRows;
 import idem.oasis.tables.Distributions;
 import idem.oasis.tables.Folder;
@@ -39,7 +41,7 @@ public final class Footprint {
     /** {@return the ids of the events to be run, in the table's order} */
     public static long[] eventIds(Folder folder, String table) {
         Map<Long, Boolean> ids = new LinkedHashMap<>();
-        Rows rows = folder.open(table, "event_id:i").filled();
+        Rows rows = folder.open(table, "event_id", "event_id:i").filled();
         while (rows.next()) {
             rows.define(ids, "event_id", true);
         }
@@ -50,9 +52,11 @@ public final class Footprint {
     public static List<Hazard> read(Folder folder, String table, long[] eventIds, long[] cellIds) {
         Footprint footprint = new Footprint(eventIds, cellIds);
         if (folder.takes(table, ".bin")) {
-            footprint.readIndexed(folder, table);
+            footprint.readIndexed(folder, table, "");
+        } else if (folder.takes(table, ".bin.z")) {
+            footprint.readIndexed(folder, table, ".z");
         } else {
-            footprint.readText(folder.openText(table).filled());
+            footprint.readText(folder.openText(table, "event_id").filled());
         }
         footprint.hazards.sort(Comparator.comparingInt(Hazard::event));
         return footprint.hazards;
@@ -67,17 +71,25 @@ public final class Footprint {
         finish(distributions);
     }
 
-    private void readIndexed(Folder folder, String table) {
-        byte[] bytes = folder.bytes(table + ".bin");
-        byte[] indexBytes = folder.bytes(table + ".idx");
-        Rows index = new BinaryRows(table + ".idx", indexBytes, 0, indexBytes.length, INDEX).filled();
+    private void readIndexed(Folder folder, String table, String zipped) {
+        String file = table + ".bin" + zipped;
+        byte[] bytes = folder.bytes(file);
+        byte[] indexBytes = folder.bytes(table + ".idx" + zipped);
+        boolean sized = !zipped.isEmpty()
+                && (BinaryRows.header(file, bytes, "bins:i flags:i").longInteger("flags") & 2) != 0;
+        Rows index = new BinaryRows(
+                        table + ".idx" + zipped,
+                        indexBytes,
+                        0,
+                        indexBytes.length,
+                        sized ? INDEX + " unzipped_size:l" : INDEX)
+                .filled();
         Map<Long, Boolean> seen = new HashMap<>();
         while (index.next()) {
             index.define(seen, "event_id", true);
             long eventId = index.longInteger("event_id");
             if (events.containsKey(eventId)) {
-                long offset = index.longInteger("offset");
-                Rows rows = new BinaryRows(table + ".bin", bytes, offset, offset + index.longInteger("size"), ROW);
+                Rows rows = rows(file, bytes, index, !zipped.isEmpty());
                 Distributions distributions = new Distributions(rows, "event_id", "areaperil_id", "intensity_bin_id");
                 while (rows.next()) {
                     add(rows, eventId, "intensity_bin_id", distributions);
@@ -85,6 +97,20 @@ public final class Footprint {
                 finish(distributions);
             }
         }
+    }
+
+    private static Rows rows(String file, byte[] bytes, Rows index, boolean zipped) {
+        long offset = index.longInteger("offset");
+        long size = index.longInteger("size");
+        if (offset < 0 || size < 0 || offset > bytes.length || size > bytes.length - offset) {
+            throw new InvalidInputException(
+                    file, "is cut short: its index puts event_id " + index.longInteger("event_id") + " beyond its end");
+        }
+        if (!zipped) {
+            return new BinaryRows(file, bytes, offset, offset + size, ROW);
+        }
+        byte[] unzipped = Zlib.inflate(file, bytes, (int) offset, (int) size);
+        return new BinaryRows(file, unzipped, 0, unzipped.length, ROW);
     }
 
     private void add(Rows row, long eventId, String intensity, Distributions distributions) {

@@ -33,17 +33,23 @@ public record Items(
      */
     public static Items read(Folder folder, String directory, boolean sampled, Predicate<Long> isVulnerability) {
         Map<Long, Double> values = new LinkedHashMap<>();
-        Rows rows = folder.open(directory + "coverages", "coverage_id:n tiv:f").filled();
+        Rows rows = folder.open(directory + "coverages", "coverage_id", "coverage_id:n tiv:f")
+                .filled();
         while (rows.next()) {
             rows.define(values, "coverage_id", rows.number("tiv", MAX_VALUE));
         }
         if (folder.has(directory + "coverage_buildings")) {
             countBuildings(
-                    folder.open(directory + "coverage_buildings", "coverage_id:i n_building:i"), values, sampled);
+                    folder.open(directory + "coverage_buildings", "coverage_id", "coverage_id:i n_building:i"),
+                    values,
+                    sampled);
         }
         Numbering<Long> coverages = new Numbering<>();
         Map<Long, Item> byId = new LinkedHashMap<>();
-        rows = folder.open(directory + "items", "item_id:i coverage_id:i areaperil_id:u vulnerability_id:i group_id:u")
+        rows = folder.open(
+                        directory + "items",
+                        "item_id",
+                        "item_id:i coverage_id:i areaperil_id:u vulnerability_id:i group_id:u")
                 .filled();
         while (rows.next()) {
             if (!isVulnerability.test(rows.longInteger("vulnerability_id"))) {

@@ -44,7 +44,7 @@ public record Timeline(int periods, List<Occurrence> occurrences) {
                 throw header.mustBe("periods", periods + ", like years in settings.csv");
             }
         }
-        Rows rows = folder.open(table, 2 * Integer.BYTES, "event_id:i period_no:i day:i")
+        Rows rows = folder.open(table, "event_id", 2 * Integer.BYTES, "event_id:i period_no:i day:i")
                 .filled();
         if (count == 0) {
             throw new InvalidInputException(

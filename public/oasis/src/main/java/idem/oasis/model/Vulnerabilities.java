@@ -30,15 +30,19 @@ public final class Vulnerabilities {
                     table + ".idx", "indexed vulnerabilities are not read; give the table as CSV or without an index");
         }
         String layout = "vulnerability_id:i intensity_bin_id:i damage_bin_id:i probability:f";
-        readCurves(folder.open(table, Integer.BYTES, layout).filled(), plain);
+        readCurves(folder.open(table, "vulnerability_id", Integer.BYTES, layout).filled(), plain);
         if (folder.has(directory + "conditional_vulnerability")) {
-            readCurves(folder.open(directory + "conditional_vulnerability", Integer.BYTES, layout), conditional);
+            readCurves(
+                    folder.open(directory + "conditional_vulnerability", "vulnerability_id", Integer.BYTES, layout),
+                    conditional);
         }
         weightsTable = directory + "weights";
         if (folder.has(directory + "aggregate_vulnerability")) {
             readAggregates(folder.open(
-                    directory + "aggregate_vulnerability", "aggregate_vulnerability_id:i vulnerability_id:i"));
-            readWeights(folder.open(weightsTable, "areaperil_id:u vulnerability_id:i weight:f"));
+                    directory + "aggregate_vulnerability",
+                    "vulnerability_id",
+                    "aggregate_vulnerability_id:i vulnerability_id:i"));
+            readWeights(folder.open(weightsTable, "areaperil_id", "areaperil_id:u vulnerability_id:i weight:f"));
         }
     }
 

@@ -39,8 +39,7 @@ final class ExceedanceTables {
         for (int method = 1; method <= (samples > 0 ? 4 : 1); method++) {
             for (boolean aggregate : new boolean[] {false, true}) {
                 if (isWanted(method, aggregate)) {
-                    List<Observations.Point> curve =
-                            curve(observe(periods, method, aggregate));
+                    List<Observations.Point> curve = curve(observe(periods, method, aggregate));
                     write(overall, new int[] {periods.summaryId(), method}, aggregate, false, curve);
                     write(overall, new int[] {periods.summaryId(), method}, aggregate, true, curve);
                 }
@@ -56,8 +55,7 @@ final class ExceedanceTables {
     private void addBySample(PeriodLosses periods, boolean aggregate) {
         List<List<Observations.Point>> curves = new ArrayList<>();
         for (int sample = 0; sample < samples; sample++) {
-            curves.add(
-                    curve(periods.observe(aggregate, Losses.FIRST_SAMPLE + sample, 1)));
+            curves.add(curve(periods.observe(aggregate, Losses.FIRST_SAMPLE + sample, 1)));
         }
         for (boolean tailMeans : new boolean[] {false, true}) {
             for (int sample = 0; sample < samples; sample++) {
@@ -67,10 +65,10 @@ final class ExceedanceTables {
     }
 
     private List<Observations.Point> curve(Observations losses) {
-return returnPeriods.length == 0 ? losses.atEachLoss() : losses.at(returnPeriods);
-}
+        return returnPeriods.length == 0 ? losses.atEachLoss() : losses.at(returnPeriods);
+    }
 
-private boolean isWanted(int method, boolean aggregate) {
+    private boolean isWanted(int method, boolean aggregate) {
         if (method == 1) {
             return isWanted(2, aggregate) || isWanted(3, aggregate) || isWanted(4, aggregate);
         }

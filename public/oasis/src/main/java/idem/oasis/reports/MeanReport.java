@@ -39,10 +39,16 @@ public record MeanReport(String kind, Timeline timeline, double[] returnPeriods)
     /** Writes the losses as {@code type}, and then the tail means as the next. */
     private static void write(Table table, int type, List<Observations.Point> curve) {
         for (Observations.Point point : curve) {
-            table.whole(type).sixPlaces(point.returnPeriod()).sixPlaces(point.loss()).endRow();
+            table.whole(type)
+                    .sixPlaces(point.returnPeriod())
+                    .sixPlaces(point.loss())
+                    .endRow();
         }
         for (Observations.Point point : curve) {
-            table.whole(type + 1).sixPlaces(point.returnPeriod()).sixPlaces(point.tailMean()).endRow();
+            table.whole(type + 1)
+                    .sixPlaces(point.returnPeriod())
+                    .sixPlaces(point.tailMean())
+                    .endRow();
         }
     }
 }

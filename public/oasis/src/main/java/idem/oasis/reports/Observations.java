@@ -56,36 +56,36 @@ final class Observations {
         return rank > losses.length ? 0 : losses[losses.length - (int) rank];
     }
 
-/** {@return the curve at each loss above zero} */
-List<Point> atEachLoss() {
-List<Point> points = new ArrayList<>();
-double sum = 0;
-for (int rank = 1; ranked(rank) > 0; rank++) {
-sum += ranked(rank);
-points.add(new Point((double) count / rank, ranked(rank), sum / rank));
-}
-return points;
-}
+    /** {@return the curve at each loss above zero} */
+    List<Point> atEachLoss() {
+        List<Point> points = new ArrayList<>();
+        double sum = 0;
+        for (int rank = 1; ranked(rank) > 0; rank++) {
+            sum += ranked(rank);
+            points.add(new Point((double) count / rank, ranked(rank), sum / rank));
+        }
+        return points;
+    }
 
-/** {@return the curve at those of some return periods that there are enough observations for} */
-List<Point> at(double[] returnPeriods) {
-List<Point> points = new ArrayList<>();
-double total = (double) count;
-for (double period : returnPeriods) {
-if (period <= total) {
-double rank = Math.ceil(total / period);
-double loss = ranked((long) rank);
-if (rank > 1) {
-double fraction = (period - total / rank) / (total / (rank - 1) - total / rank);
-loss += fraction * (ranked((long) rank - 1) - loss);
-}
-double above = 0;
-for (int i = (int) Math.max(0, losses.length - (rank - 1)); i < losses.length; i++) {
-above += losses[i];
-}
-points.add(new Point(period, loss, (above + loss) / rank));
-}
-}
-return points;
-}
+    /** {@return the curve at those of some return periods that there are enough observations for} */
+    List<Point> at(double[] returnPeriods) {
+        List<Point> points = new ArrayList<>();
+        double total = (double) count;
+        for (double period : returnPeriods) {
+            if (period <= total) {
+                double rank = Math.ceil(total / period);
+                double loss = ranked((long) rank);
+                if (rank > 1) {
+                    double fraction = (period - total / rank) / (total / (rank - 1) - total / rank);
+                    loss += fraction * (ranked((long) rank - 1) - loss);
+                }
+                double above = 0;
+                for (int i = (int) Math.max(0, losses.length - (rank - 1)); i < losses.length; i++) {
+                    above += losses[i];
+                }
+                points.add(new Point(period, loss, (above + loss) / rank));
+            }
+        }
+        return points;
+    }
 }

@@ -26,7 +26,7 @@ public record SummarySet(int stage, int[] summaryOf, int[] summaryIds, int[] ris
 
     /** Reads one set from a table such as {@code gulsummaryxref}, for the items or outputs with these ids. */
     public static SummarySet read(Folder folder, String table, int setId, int stage, long[] ids) {
-        Rows rows = folder.open(table, "output:i summary_id:i summaryset_id:i");
+        Rows rows = folder.open(table, "summary_id", "output:i summary_id:i summaryset_id:i");
         String column = rows.either(rows.either("output", "output_id"), "item_id");
         Map<Long, Integer> positions = Items.positions(ids);
         Numbering<Integer> summaries = new Numbering<>();

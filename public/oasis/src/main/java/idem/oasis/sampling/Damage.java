@@ -28,15 +28,15 @@ final class Damage {
         intensityBounds = new double[byIntensity.length];
         double[] probabilities = new double[bins.size()];
         double chanceSoFar = 0;
-double exactMean = 0;
+        double exactMean = 0;
         for (int i = 0; i < intensities.length; i++) {
             double[] given = blend(exposure, intensities[i], portfolio, sampling);
             double meanGiven = 0;
-for (int bin = 0; bin < given.length; bin++) {
-probabilities[bin] += sampling.round(given[bin] * chances[i]);
-meanGiven += given[bin] * bins.get(bin).mean();
-}
-exactMean += meanGiven * chances[i];
+            for (int bin = 0; bin < given.length; bin++) {
+                probabilities[bin] += sampling.round(given[bin] * chances[i]);
+                meanGiven += given[bin] * bins.get(bin).mean();
+            }
+            exactMean += meanGiven * chances[i];
             if (apart) {
                 byIntensity[i] = new DamageCdf(given, bins, sampling);
                 chanceSoFar += chances[i];

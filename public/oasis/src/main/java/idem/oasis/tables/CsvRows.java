@@ -2,18 +2,19 @@ package idem.oasis.tables;
 
 import idem.api.Csv;
 import idem.api.InvalidInputException;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 
 final class CsvRows extends Rows {
     private final String file;
     private final Csv csv;
-    private final List<String> columns;
+    /** The answers of {@link #has}, which is asked in every row. */
+    private final Map<String, Boolean> columns = new HashMap<>();
 
     CsvRows(String file, Csv csv, boolean singlePrecision) {
         super(singlePrecision);
         this.file = file;
         this.csv = csv;
-        columns = csv.columns();
     }
 
     @Override
@@ -33,7 +34,7 @@ final class CsvRows extends Rows {
 
     @Override
     public boolean has(String column) {
-        return columns.contains(column);
+        return columns.computeIfAbsent(column, csv::has);
     }
 
     @Override

@@ -5,20 +5,25 @@ import idem.api.Input;
 import idem.api.InvalidInputException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
- * A run's input. A table is named by its path without an ending, such as {@code static/footprint}. The folder remembers
- * which were read, so that none that might change the losses is passed over.
+ * A run's input. A table is named by its path without an ending, such as {@code static/footprint}, and found whatever its
+ * capitals. The folder remembers which were read, so that none that might change the losses is passed over.
  */
 public final class Folder {
     private static final String ENDING = "\\.(csv(\\.gz)?|(bin|idx)(\\.z)?|parquet)$";
-    private static final String ANY_TABLE = "(?i).*\\.(csv|tsv|bin|idx|parquet)([./].*)?";
+    private static final String ANY_TABLE = ".*\\.(csv|tsv|bin|idx|parquet)([./].*)?";
 
     private final Input input;
-    private final Set<String> files;
     private final boolean asOasis;
+
+    /** By their names in lower case. */
+    private final Map<String, String> files = new TreeMap<>();
+
     private final Set<String> read = new HashSet<>();
 
     /**
@@ -29,11 +34,16 @@ public final class Folder {
     public Folder(Input input, boolean asOasis) {
         this.input = input;
         this.asOasis = asOasis;
-        files = new TreeSet<>(input.files());
+        for (String file : input.files()) {
+            String other = files.put(lower(file), file);
+            if (other != null && lower(file).matches(ANY_TABLE)) {
+                throw secondCopy(file, other);
+            }
+        }
     }
 
     public boolean hasFile(String file) {
-        return files.contains(file);
+        return files.containsKey(lower(file));
     }
 
     public boolean has(String table) {
@@ -56,50 +66,69 @@ public final class Folder {
     }
 
     public byte[] bytes(String file) {
-        read.add(file.replaceFirst(ENDING, ""));
-        return input.bytes(file);
+        read.add(lower(file).replaceFirst(ENDING, ""));
+        return input.bytes(spelled(file));
     }
 
-    /** Opens a table whose binary form has no header, and records as {@link BinaryRows} describes them. */
-    public Rows open(String table, String layout) {
-        return open(table, 0, layout);
+    /**
+     * Opens a table whose binary form has no header.
+     *
+     * @param key a column that it has in every version of Oasis, by which a CSV file's header is told from a title
+     * @param layout its binary records, as {@link BinaryRows} describes them
+     */
+    public Rows open(String table, String key, String layout) {
+        return open(table, key, 0, layout);
     }
 
-    public Rows open(String table, int headerBytes, String layout) {
+    public Rows open(String table, String key, int headerBytes, String layout) {
         if (!takes(table, ".bin")) {
-            return openText(table);
+            return openText(table, key);
         }
         byte[] bytes = bytes(table + ".bin");
-        return new BinaryRows(table + ".bin", bytes, headerBytes, bytes.length, layout);
+        return new BinaryRows(spelled(table + ".bin"), bytes, headerBytes, bytes.length, layout);
     }
 
-    public Rows openText(String table) {
+    public Rows openText(String table, String key) {
         String file = table + ".csv";
         if (hasFile(file) && hasFile(file + ".gz")) {
-            throw new InvalidInputException(file + ".gz", "is a second copy of " + file + "; remove one of the two");
+            throw secondCopy(spelled(file + ".gz"), spelled(file));
         }
         for (String ending : List.of(".parquet", ".bin.z", ".bin")) {
             if (!hasCsv(table) && hasFile(table + ending)) {
                 throw new InvalidInputException(
-                        table + ending, "is in a form that this program does not read; give it as CSV");
+                        spelled(table + ending), "is in a form that this program does not read; give it as CSV");
             }
         }
-        read.add(table);
-        return new CsvRows(hasFile(file) ? file : file + ".gz", Csv.open(input, file), asOasis);
+        read.add(lower(table));
+        String found = spelled(hasFile(file + ".gz") ? file + ".gz" : file);
+        return new CsvRows(found, Csv.open(input, found, key), asOasis);
     }
 
     /** Refuses every table that has not been read, unless its path matches the pattern {@code harmless}. */
     public void refuseUnread(String harmless) {
-        for (String file : files) {
-            String table = file.replaceFirst(ENDING, "");
-            if (file.matches(ANY_TABLE) && !read.contains(table) && !table.matches(harmless)) {
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            String table = file.getKey().replaceFirst(ENDING, "");
+            if (file.getKey().matches(ANY_TABLE) && !read.contains(table) && !table.matches("(?i)" + harmless)) {
                 throw new InvalidInputException(
-                        file, "might change the losses, and this program does not apply it; remove it to go without");
+                        file.getValue(),
+                        "might change the losses, and this program does not apply it; remove it to go without");
             }
         }
     }
 
     private boolean hasCsv(String table) {
         return hasFile(table + ".csv") || hasFile(table + ".csv.gz");
+    }
+
+    private String spelled(String file) {
+        return files.getOrDefault(lower(file), file);
+    }
+
+    private static String lower(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    private static InvalidInputException secondCopy(String file, String first) {
+        return new InvalidInputException(file, "is a second copy of " + first + "; remove one of the two");
     }
 }

@@ -30,10 +30,10 @@ public record Groups(int[] starts, int[] members) {
     }
 
     public int[] get(int group) {
-return Arrays.copyOfRange(members, starts[group], starts[group + 1]);
-}
+        return Arrays.copyOfRange(members, starts[group], starts[group + 1]);
+    }
 
-public int size(int group) {
+    public int size(int group) {
         return starts[group + 1] - starts[group];
     }
 }
