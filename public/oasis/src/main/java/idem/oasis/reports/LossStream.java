@@ -11,7 +11,6 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,7 +40,7 @@ public final class LossStream {
 
     public static byte[] join(List<Part> parts, int samples) {
         ByteArrayOutputStream stream = new ByteArrayOutputStream();
-        stream.writeBytes(buffer(1).putInt(ITEM_LOSSES).putInt(samples).array());
+        stream.writeBytes(written(buffer(1).putInt(ITEM_LOSSES).putInt(samples)));
         for (Part part : parts) {
             stream.writeBytes(part.bytes());
         }
@@ -79,7 +78,7 @@ public final class LossStream {
             }
             bytes.putLong(0);
         }
-        all.add(new Part(hazard.event(), Arrays.copyOf(bytes.array(), bytes.position())));
+        all.add(new Part(hazard.event(), written(bytes)));
     }
 
     /** {@return the parts of all the events so far} */
@@ -120,6 +119,12 @@ public final class LossStream {
 
     private Exposure exposure(int row) {
         return portfolio.exposures().get(portfolio.exposureOf()[item(row)]);
+    }
+
+    private static byte[] written(ByteBuffer buffer) {
+        byte[] bytes = new byte[buffer.position()];
+        buffer.flip().get(bytes);
+        return bytes;
     }
 
     private static ByteBuffer buffer(int pairs) {
