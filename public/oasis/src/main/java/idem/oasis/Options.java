@@ -13,6 +13,14 @@ import java.util.Map;
 final class Options {
     private static final String FILE = "settings.csv";
 
+    // These two are in the order of Oasis's numbers for them.
+    private static final List<Sampling.Generator> GENERATORS = List.of(
+            Sampling.Generator.MERSENNE_TWISTER,
+            Sampling.Generator.HYPERCUBE_ON_TWISTER,
+            Sampling.Generator.HYPERCUBE_ON_PHILOX);
+    private static final List<PerilRule> PERIL_RULES =
+            List.of(PerilRule.UNCHANGED, PerilRule.CAPPED_SUM, PerilRule.WORST_PERIL, PerilRule.MULTIPLICATIVE);
+
     private final Map<String, Long> values = new HashMap<>();
 
     /** Reads the file, which may set any of {@code keys} to a whole number. */
@@ -51,8 +59,8 @@ final class Options {
     Sampling sampling(int samples, double threshold) {
         return new Sampling(
                 get("samples", 0, Sampling.MAX_SAMPLES, samples),
-                Sampling.Generator.values()[get("random_generator", 0, 2, 2)],
-                PerilRule.values()[get("gul_alloc_rule", 0, 3, 1)],
+                GENERATORS.get(get("random_generator", 0, 2, 2)),
+                PERIL_RULES.get(get("gul_alloc_rule", 0, 3, 1)),
                 get("effective_damageability", 0, 1, 0) == 1,
                 get("ignore_correlation", 0, 1, 0) == 0,
                 threshold,

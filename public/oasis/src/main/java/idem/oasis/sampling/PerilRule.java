@@ -1,6 +1,6 @@
 package idem.oasis.sampling;
 
-/** How the losses of one coverage under several perils are combined. In the order of Oasis's ground-up allocation rules. */
+/** How the losses of one coverage under several perils are combined: Oasis's ground-up allocation rule. */
 public enum PerilRule {
     UNCHANGED,
     CAPPED_SUM,

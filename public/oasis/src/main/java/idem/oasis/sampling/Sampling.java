@@ -19,7 +19,7 @@ public record Sampling(
     /** A Latin hypercube's strata are kept in 16 bits. */
     public static final int MAX_SAMPLES = 1 << 16;
 
-    /** In the order of Oasis's numbers for them. */
+    /** Where the random numbers come from. */
     public enum Generator {
         MERSENNE_TWISTER,
         HYPERCUBE_ON_TWISTER,
