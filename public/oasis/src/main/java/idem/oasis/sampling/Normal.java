@@ -39,7 +39,8 @@ final class Normal {
             double z = outer + (position - point) * (LOWER_TAIL[point + 1] - outer);
             return probability < TAIL ? z : -z;
         }
-        return interpolate(QUANTILES, (int) (probability * GRID) * (PIECES / GRID));
+        int point = (int) (probability * GRID);
+        return interpolate(QUANTILES, point * (PIECES / GRID));
     }
 
     /** {@return the probability of a number below {@code z}} */
