@@ -48,7 +48,7 @@ final class PhiloxUniforms implements Uniforms {
         }
         generate(key, SHUFFLE, 0, samples - 1);
         for (int last = samples - 1; last > 0; last--) {
-            int other = start + (int) (words[samples - 1 - last] * (last + 1) >>> 32);
+            int other = start + (int) ((words[samples - 1 - last] * (last + 1)) >>> 32);
             char stratum = strata[start + last];
             strata[start + last] = strata[other];
             strata[other] = stratum;

@@ -30,7 +30,7 @@ final class TwisterUniforms implements Uniforms {
             restart(seeds[sequence]);
             int start = sequence * samples;
             for (int sample = 0; sample < samples; sample++) {
-                long high = word() >>> 5;
+                long high = Integer.toUnsignedLong(word()) >>> 5;
                 numbers[start + sample] = (double) (high << 26 | word() >>> 6) * 0x1p-53;
             }
             if (stratified) {
