@@ -10,6 +10,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
 - [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
+- [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
+- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
@@ -71,6 +73,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [leaning-on-ratis](leaning-on-ratis.md): what still depends on Ratis's internals, and what pins it.
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
+- [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
 

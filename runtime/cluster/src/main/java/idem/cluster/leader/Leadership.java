@@ -45,6 +45,7 @@ public final class Leadership implements Catalogue {
     private final CopyCensus census;
     private final Confirmations confirmations;
     private final Coordinators coordinators;
+    private final RunQueue queue;
     private final RunDesk runs;
     private final DrainAudit audit;
     private final NodeDesk nodes;
@@ -81,9 +82,10 @@ public final class Leadership implements Catalogue {
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
         this.custody = new Custody(term, holders, policy);
-        this.coordinators = new Coordinators(term, custody, ports, coordinating);
+        this.queue = new RunQueue(term, clock, calls);
+        this.coordinators = new Coordinators(term, custody, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, coordinators, custody, confirmations, ports);
+        this.runs = new RunDesk(term, clock, seats, queue, coordinators, custody, confirmations, ports);
         this.recovery = new RecoveryDesk(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, custody, recovery);
@@ -108,6 +110,7 @@ public final class Leadership implements Catalogue {
         registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
         confirmations.tick(ledger);
+        queue.tick(ledger);
         runs.tick(ledger);
         latecomers.tick(ledger.roster(), clock.millis());
     }

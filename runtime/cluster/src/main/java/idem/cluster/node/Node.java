@@ -90,6 +90,7 @@ public final class Node implements AutoCloseable {
             transport = Transport.listen(
                     settings.config().in(data.era()),
                     settings.address(),
+                    settings.local(),
                     threads,
                     settings.allowFaults(),
                     () -> data.identity().history() != 0);
@@ -331,6 +332,8 @@ public final class Node implements AutoCloseable {
                             .offload(() -> new Reply.Intact(new DiskReader(settings.data()).intact(asked.hashes())));
                 case Request.Counters counters ->
                     CompletableFuture.completedFuture(new Reply.Counters(counters(counters.run())));
+                case Request.Weigh weigh ->
+                    CompletableFuture.completedFuture(new Reply.Weighed(workers.load(weigh.heapPercentOfInterest())));
                 case Request.Dispute dispute ->
                     transport.loop().offload(() -> {
                         index.dispute(dispute.runs());

@@ -2,7 +2,7 @@ package idem.engine.run;
 
 import idem.verifier.stored.Tag;
 
-/** Where a run stands. Every phase but the first is final. */
+/** Where a run stands. Every phase but the first and the last is final. */
 public enum Phase {
     @Tag(1)
     RUNNING,
@@ -13,7 +13,10 @@ public enum Phase {
     @Tag(3)
     FAILED,
     @Tag(4)
-    CANCELLED;
+    CANCELLED,
+    /** Is only ever told to users, of a run that is {@link #RUNNING} by its state, and waits for room on the nodes. */
+    @Tag(5)
+    QUEUED;
 
     /** Returns what a user is told of a run in this phase: one that has finished with an error has failed. */
     public Phase given(String error) {
