@@ -11,7 +11,6 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
 - [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
-- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>0.1.0</version><relativePath>../..</relativePath></parent>
+  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>${revision}</version><relativePath>../..</relativePath></parent>
   <artifactId>idem-oasis</artifactId>
   <description>Runs the models of Oasis LMF. An ordinary program, which uses only the API.</description>
 
