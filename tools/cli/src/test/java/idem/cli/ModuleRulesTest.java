@@ -53,9 +53,10 @@ class ModuleRulesTest {
     @Test
     void examplesSeeOnlyWhatAnyProgramSees() {
         seesOnly("examples", "api");
+        seesOnly("oasis", "api");
         noClasses()
                 .that()
-                .resideInAPackage("idem.examples..")
+                .resideInAnyPackage("idem.examples..", "idem.oasis..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("idem.api.spi..")
