@@ -4,8 +4,11 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
 
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
@@ -84,4 +87,29 @@ public sealed interface Entry {
     /** Does as {@link Join} does, for a disk that is {@link Account#AHEAD}. As two entries, the second might be lost. */
     @Tag(18)
     record JoinAhead(@Tag(1) Applicant who) implements Entry {}
+
+    /**
+     * Stands in an imported log for an entry that changed a run, and says what the earlier build made of it.
+     *
+     * @param run without its results, and with only the traces that were added
+     * @param results those that are new or have changed, by their place
+     * @param count how many results the run now has
+     */
+    @Tag(19)
+    record Import(
+            @Tag(1) RunRecord run,
+            @Tag(2) SortedMap<Integer, SavedResult> results,
+            @Tag(3) int count) implements Entry {
+        /** Returns the whole record, given the run's state before. */
+        RunRecord appliedTo(RunState before) {
+            List<SavedResult> all = IntStream.range(0, count)
+                    .mapToObj(place -> results.containsKey(place)
+                            ? results.get(place)
+                            : before.results().get(place))
+                    .toList();
+            return run.with(run.state()
+                    .withResults(all)
+                    .withTrace(before.trace().with(run.state().trace().results())));
+        }
+    }
 }

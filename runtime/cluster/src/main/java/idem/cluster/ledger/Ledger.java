@@ -60,6 +60,7 @@ public record Ledger(
             case Entry.EndRecovery end ->
                 new Ledger(next, end.era(), lastRun, roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
+            case Entry.Import change -> take(change);
         };
     }
 
@@ -171,7 +172,16 @@ public record Ledger(
         if (run == null) {
             return with(roster);
         }
-        RunRecord advanced = run.with(run.state().apply(advance.command()));
+        return advancedTo(run.with(run.state().apply(advance.command())));
+    }
+
+    private Ledger take(Entry.Import change) {
+        RunRecord before = run(change.run().id()).orElse(change.run());
+        RunRecord after = change.appliedTo(before.state());
+        return before.isRunning() ? advancedTo(after) : with(after);
+    }
+
+    private Ledger advancedTo(RunRecord advanced) {
         Ledger next = with(advanced);
         return advanced.isRunning() ? next : next.withoutUnwantedMoves().withoutOldTraces(advanced.id());
     }

@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
+ * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
  */
 final class DataFolder implements AutoCloseable {
@@ -80,6 +81,7 @@ final class DataFolder implements AutoCloseable {
                 throw new BadSetupException(
                         root + " is in use by another node; stop that one, or choose another folder");
             }
+            FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
         } catch (IOException e) {
             lock.close();
@@ -93,6 +95,10 @@ final class DataFolder implements AutoCloseable {
 
     static boolean hasBeenUsed(Path root) {
         return MirroredFile.exists(root.resolve("identity")) || SeatArchive.existsIn(controlIn(root));
+    }
+
+    static IOException ofAnotherCluster(Path root) {
+        return new BadSetupException(root + " belongs to another cluster; choose another folder, or delete this one");
     }
 
     static Path controlIn(Path root) {
@@ -239,8 +245,7 @@ final class DataFolder implements AutoCloseable {
             return write(new Identity(Secrets.draw(), cluster, 0));
         }
         if (found.cluster() != cluster) {
-            throw new BadSetupException(
-                    root + " belongs to another cluster; choose another folder, or delete this one");
+            throw ofAnotherCluster(root);
         }
         FolderFormat.mend(root);
         return found;

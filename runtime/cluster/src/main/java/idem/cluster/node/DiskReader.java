@@ -8,10 +8,13 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.local.Folders;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.DiskHistory;
 import idem.cluster.protocol.Mark;
 import idem.cluster.store.LastingFiles;
+import idem.cluster.transport.BadSetupException;
+import idem.cluster.upgrade.Importer;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,9 +37,39 @@ public record DiskReader(Path root) {
 
     public DiskContents contents() throws IOException {
         FolderFormat.require(root);
+        if (FolderFormat.of(root) < FolderFormat.CURRENT) {
+            return contentsOfOldFolder();
+        }
+        if (Importer.isUnfinished(root)) {
+            throw new BadSetupException(
+                    root + " is being imported into this build's format; start its node, which finishes that");
+        }
+        return contents(this, new ArrayList<>());
+    }
+
+    /** Imports the records into a scratch folder, and reads those. */
+    private DiskContents contentsOfOldFolder() throws IOException {
+        Importer old = Importer.read(root);
+        Path scratch = Files.createTempDirectory("idem-import");
+        try {
+            old.writeTo(scratch);
+            List<String> unreadable = new ArrayList<>(old.failures());
+            unreadable.addAll(old.damaged());
+            DiskContents contents = new DiskReader(scratch).contents(this, unreadable);
+            if (contents.runs().isEmpty() && !old.failures().isEmpty()) {
+                throw new BadSetupException(root + " was written by another build of Idem, and this one can't read "
+                        + String.join(", ", old.failures()) + "; check the disk, or use that build");
+            }
+            return contents;
+        } finally {
+            Folders.delete(scratch);
+        }
+    }
+
+    /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
+    private DiskContents contents(DiskReader blobs, List<String> unreadable) {
         Path mark = DataFolder.markIn(root);
         List<SeatArchive> seats = SeatArchive.readAll(DataFolder.controlIn(root), SeatFolders.markIn(mark));
-        List<String> unreadable = new ArrayList<>();
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         List<RunListing> stranded = new ArrayList<>();
         // The index comes after the seats, whose runs may be moving into it, and the mark again after the ends that it
@@ -45,7 +78,7 @@ public record DiskReader(Path root) {
                 .toList();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
-                hashes(unreadable),
+                blobs.hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
                 unreadable,

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.transport.BadSetupException;
+import idem.cluster.upgrade.Importer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,19 +11,20 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells another build's data folder from a damaged one. Stored records carry no versions, so nothing else could.
+ * Tells another build's data folder from a damaged one.
  *
  * <p>The format's number is in the names of two empty files, {@code format-N} and {@code format-N.mirror}, where no
  * torn write or flipped bit reaches it. A folder is in the highest format that it names, and a build refuses one that names a
- * format above its own.
+ * format above its own. It imports one of an earlier format.
  */
 public final class FolderFormat {
-    /** Goes up with any change to what a folder stores. */
+    /** Goes up with the first change after a release to what a folder stores. The {@link Importer} must then know the one before. */
     static final int CURRENT = 4;
 
     /** Of a folder from before formats had numbers. */
@@ -37,13 +39,48 @@ public final class FolderFormat {
     /** Fails unless this build may run a node on a folder, which need not exist. It changes nothing. */
     public static void require(Path root) throws IOException {
         int format = of(root);
-        if (!isKnown(format)) {
-            throw refusal(root, format);
+        if (format > CURRENT) {
+            throw new BadSetupException(root + " was written by another build of Idem, in format " + format
+                    + ", and this one knows formats up to " + CURRENT
+                    + "; nothing in it was changed, so use the later build");
+        }
+        if (format == CURRENT && !oldMarksIn(root).isEmpty() && !Importer.isUnfinished(root)) {
+            throw new BadSetupException(
+                    root + " has files of format " + CURRENT + " and of an earlier one, as when a backup is"
+                            + " copied over a newer folder; nothing in it was changed, so restore the backup into an empty folder");
         }
     }
 
-    static boolean isKnown(int format) {
-        return format == CURRENT;
+    /**
+     * Brings a locked folder into the current format, or finishes doing so.
+     *
+     * @param cluster the hash of the id of the node's cluster
+     */
+    static void upgrade(Path root, int cluster) throws IOException {
+        int format = of(root);
+        if (format < CURRENT) {
+            Importer old = Importer.read(root);
+            if (old.cluster().orElse(cluster) != cluster) {
+                throw DataFolder.ofAnotherCluster(root);
+            }
+            if (!old.failures().isEmpty()) {
+                throw new BadSetupException(
+                        root + " was written by another build of Idem, in format " + format + ", and can't be"
+                                + " imported, since this build can't read " + String.join(", ", old.failures())
+                                + "; nothing in it was changed, so check the disk and start the node again, or start it on an empty folder");
+            }
+            old.damaged().forEach(file -> LOG.warn("{} is damaged; what is left of it is imported", file));
+            old.prepare();
+        }
+        if (Importer.isUnfinished(root)) {
+            mark(root);
+            Importer.finish(root, oldMarksIn(root));
+            LOG.info(
+                    "{} has been imported into format {}; the old records in {} may be deleted",
+                    root,
+                    CURRENT,
+                    root.resolve(Importer.REPLACED));
+        }
     }
 
     /** A folder that no node has used is in the current format. */
@@ -93,11 +130,12 @@ public final class FolderFormat {
         }
     }
 
-    static IOException refusal(Path root, int format) {
-        return new BadSetupException(root + " was written by another build of Idem, in "
-                + (format == UNNUMBERED ? "a format that has no number" : "format " + format)
-                + ", and this one uses format " + CURRENT + "; nothing in it was changed, so use that build to fetch"
-                + " its results, and start a new cluster in other folders");
+    private static List<Path> oldMarksIn(Path root) {
+        return IntStream.range(UNNUMBERED + 1, CURRENT)
+                .boxed()
+                .flatMap(format -> marksIn(root, format).stream())
+                .filter(Files::exists)
+                .toList();
     }
 
     private static List<Path> marksIn(Path root, int format) {

@@ -3,6 +3,7 @@ package idem.cluster.consensus.ratis;
 import idem.cluster.consensus.Growth;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
+import idem.cluster.upgrade.OldRecords;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +26,10 @@ public final class GrowthFile {
     }
 
     Growth read() {
-        return MirroredFile.readAndMend(file).map(GROWTHS::decode).orElse(Growth.NONE);
+        return MirroredFile.readAndMend(file)
+                .map(OldRecords::growth)
+                .map(GROWTHS::decode)
+                .orElse(Growth.NONE);
     }
 
     void write(Growth growth) throws IOException {

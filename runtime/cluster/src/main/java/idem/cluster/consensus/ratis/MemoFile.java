@@ -9,6 +9,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Era;
 import idem.cluster.transport.Secrets;
+import idem.cluster.upgrade.OldRecords;
 import idem.engine.wire.RecordCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -86,7 +87,7 @@ public final class MemoFile {
         }
         deleteLapsed(file.resolveSibling("."));
         try {
-            return MEMOS.decode(SealedFile.read(file));
+            return MEMOS.decode(OldRecords.memo(SealedFile.read(file)));
         } catch (IOException missingOrDamaged) {
             return Memo.NONE;
         }

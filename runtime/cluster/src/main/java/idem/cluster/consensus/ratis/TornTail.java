@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
  * A disk writes whole sectors, so a torn entry turns to zeros at a sector's edge. Any other damage may have struck an entry
  * that was confirmed, and is left for Ratis to find.
  */
-final class TornTail {
+public final class TornTail {
     private static final int HEADER_BYTES = 8;
     private static final int SECTOR_BYTES = 512;
     private static final int MOST_LENGTH_BYTES = 4;
@@ -31,16 +31,23 @@ final class TornTail {
     }
 
     static void dropFrom(Path openSegment) throws IOException {
-        TornTail tail = new TornTail(Files.readAllBytes(openSegment));
+        byte[] log = Files.readAllBytes(openSegment);
+        int length = soundLength(log);
+        if (length < log.length) {
+            try (RandomAccessFile file = new RandomAccessFile(openSegment.toFile(), "rw")) {
+                file.setLength(length);
+            }
+        }
+    }
+
+    /** Returns where an open segment's torn end begins, or its length if it has none. */
+    public static int soundLength(byte[] openSegment) {
+        TornTail tail = new TornTail(openSegment);
         int start = HEADER_BYTES;
         while (tail.isWhole(start)) {
             start = tail.endOf(start);
         }
-        if (tail.isTorn(start)) {
-            try (RandomAccessFile file = new RandomAccessFile(openSegment.toFile(), "rw")) {
-                file.setLength(start);
-            }
-        }
+        return tail.isTorn(start) ? start : openSegment.length;
     }
 
     /** A flipped bit in a length can make an entry seem to reach into the zeros, but then whole ones lie inside it. */

@@ -1,0 +1,8 @@
+/**
+ * Brings the data of earlier builds into the current format. Nothing outside this package knows an earlier one.
+ *
+ * <p>It goes from bytes to bytes, by its own descriptions of both, and so does not change when today's records are renamed or
+ * grow. {@link idem.cluster.upgrade.Importer} converts a data folder, and {@link idem.cluster.upgrade.OldRecords} the few
+ * records that can't be converted where they lie.
+ */
+package idem.cluster.upgrade;
