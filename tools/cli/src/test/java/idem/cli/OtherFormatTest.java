@@ -1,114 +1,146 @@
 package idem.cli;
 
+import static idem.cli.OldCluster.hashesIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.OldCluster.Run;
 import idem.cluster.local.Folders;
-import idem.cluster.store.Sha256;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The archive holds a local cluster that commit 1aa4a72 made, and the results that it gave for its one run. */
-@Timeout(240)
+/** What the commands make of the folders of other builds. */
+@Timeout(300)
 class OtherFormatTest {
     @TempDir
     Path folder;
 
-    private Path cluster;
-    private Path data;
-
-    @BeforeEach
-    void unpack() throws IOException {
-        cluster = folder.resolve("cluster");
-        data = cluster.resolve("node-0/data");
-        try (var zip = new ZipInputStream(getClass().getResourceAsStream("unnumbered-format.zip"))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                Path file = folder.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(zip, file);
-            }
-        }
-    }
-
     @AfterEach
     void stopAnyNodes() {
-        Invocation.of("cluster", "down", "--cluster", cluster);
+        Invocation.of("cluster", "down", "--cluster", folder.resolve("cluster"));
+    }
+
+    /** The third node's log is shorter than the others', and one run was running. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void anOldClusterServesTheSameRunsAndTakesNewOnes(int format) throws Exception {
+        OldCluster old = OldCluster.unpack(format, folder).onFreePorts();
+
+        succeed("cluster", "up", "--cluster", old.folder());
+        succeed("submit", "hello", "--cluster", old.folder(), "--out", folder.resolve("new"));
+
+        List<Run> before = old.runs();
+        List<Run> after = Run.allIn(succeed("status", "--json", "--cluster", old.folder()).out());
+        assertThat(after).hasSize(before.size() + 1);
+        assertThat(after.getLast().number()).isEqualTo("1010");
+        for (int place = 0; place < before.size(); place++) {
+            Run run = before.get(place);
+            if (run.isRunning()) {
+                assertThat(after.get(place).phase()).isEqualTo("failed");
+                assertThat(after.get(place).error()).contains("was begun by", "its saved results stand");
+            } else {
+                assertThat(after.get(place)).isEqualTo(run);
+                assertSameTrace(old, run);
+            }
+            assertSameResults(old, run, "--cluster");
+        }
+        assertThat(succeed("verify", "hello", "--manifest", folder.resolve("out/1003.manifest")).out()).contains("identical");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void resultsAreReadFromOldFoldersWithoutChangingThem(int format) throws IOException {
+        OldCluster old = OldCluster.unpack(format, folder);
+        Map<Path, String> before = hashesIn(old.folder());
+
+        for (Run run : old.runs()) {
+            assertSameResults(old, run, "--data");
+        }
+
+        assertThat(hashesIn(old.folder())).isEqualTo(before);
     }
 
     @Test
-    void nothingStartsOnItsFoldersAndNothingInThemChanges() throws IOException {
-        Map<Path, String> before = hashesIn(cluster);
-        Object address = ClusterConfig.load(cluster).founders().getFirst();
+    void nothingStartsBesideAFolderOfALaterFormatAndNothingChanges() throws IOException {
+        OldCluster old = OldCluster.unpack(3, folder);
+        Files.createFile(old.data(1).resolve("format-999"));
+        Map<Path, String> before = hashesIn(old.folder());
+        Object address = ClusterConfig.load(old.folder()).founders().get(1);
 
-        assertRefused("cluster", "up", "--cluster", cluster);
-        assertRefused("cluster", "recover", "--cluster", cluster);
-        assertRefused("node", "--cluster", cluster, "--address", address, "--data", data, "--found");
+        assertRefused("cluster", "up", "--cluster", old.folder());
+        assertRefused("cluster", "recover", "--cluster", old.folder());
+        assertRefused("node", "--cluster", old.folder(), "--address", address, "--data", old.data(1));
+        assertRefused("results", "--data", old.data(1));
 
-        assertThat(hashesIn(cluster)).isEqualTo(before);
-    }
-
-    @Test
-    @Disabled("until older folders are imported")
-    void itsResultsCanStillBeRead() throws IOException {
-        Invocation read = Invocation.of("results", 1, "--data", data, "--out", folder.resolve("out"));
-
-        assertThat(read.exitCode()).as(read.err()).isZero();
-        assertThat(read.out()).contains("run 1 (finished)").doesNotContain("unconfirmed");
-        assertThat(hashesIn(folder.resolve("out"))).hasSize(11).isEqualTo(hashesIn(folder.resolve("saved")));
-        assertThat(folder.resolve("out.manifest"))
-                .content()
-                .contains("ebbcf47038bbccff5db6a4f87972d0ee2890e1bf961f3a45b0567201c7f01cb1");
+        assertThat(hashesIn(old.folder())).isEqualTo(before);
     }
 
     @Test
     void aFolderThatCannotBeReadIsNotTakenForOneWithoutRuns() throws IOException {
-        Files.createFile(data.resolve("format-999"));
-        assertRefused("results", "--data", data);
+        OldCluster old = OldCluster.unpack(0, folder);
+        Folders.delete(old.data(0).resolve("control"));
+        Files.delete(old.data(0).resolve("index"));
+        Files.createDirectory(old.data(0).resolve("index"));
 
-        Path withoutIndex = cluster.resolve("node-1/data");
-        Files.delete(withoutIndex.resolve("index"));
-        assertRefused("results", "--data", withoutIndex);
+        assertRefused("results", "--data", old.data(0));
     }
 
     @Test
-    @Disabled("until older folders are imported")
     void foldersThatCannotBeReadKeepNobodyFromTheOthers() throws IOException {
-        Folders.delete(data.resolve("blobs/copies"));
-        Files.createFile(data.resolve("blobs/copies"));
-        Files.createFile(cluster.resolve("node-1/data/format-999"));
+        OldCluster old = OldCluster.unpack(0, folder);
+        Folders.delete(old.data(0).resolve("blobs/copies"));
+        Files.createFile(old.data(0).resolve("blobs/copies"));
+        Files.createFile(old.data(2).resolve("format-999"));
 
-        Invocation read = Invocation.of("results", 1, "--data", cluster, "--out", folder.resolve("out"));
+        Invocation read = succeed("results", 1007, "--data", old.folder(), "--out", folder.resolve("out"));
 
-        assertThat(read.exitCode()).as(read.err()).isZero();
         assertThat(read.err()).contains("could not read all of", "another build");
-        assertThat(hashesIn(folder.resolve("out"))).isEqualTo(hashesIn(folder.resolve("saved")));
+        assertThat(hashesIn(folder.resolve("out"))).isEqualTo(hashesIn(old.shown().resolve("1007")));
+    }
+
+    /** A manifest has the hashes of the inputs, the results and the objects' histories. Later builds may add lines to it. */
+    private void assertSameResults(OldCluster old, Run run, String source) throws IOException {
+        Path out = folder.resolve("out").resolve(run.number());
+        Invocation read = Invocation.of("results", run.number(), source, old.folder(), "--out", out);
+        Map<Path, String> shown = hashesIn(old.shown().resolve(run.number()));
+        assertThat(shown).isNotEmpty();
+        assertThat(out).as(read.err()).exists();
+        if (run.isRunning()) {
+            assertThat(hashesIn(out)).containsAllEntriesOf(shown);
+        } else {
+            assertThat(hashesIn(out)).as(read.err()).isEqualTo(shown);
+            String manifest = run.number() + ".manifest";
+            List<String> lines = Files.readAllLines(old.shown().resolve(manifest));
+            assertThat(Files.readAllLines(out.resolveSibling(manifest))).containsAll(lines.subList(1, lines.size()));
+        }
+    }
+
+    private static void assertSameTrace(OldCluster old, Run run) throws IOException {
+        Path trace = old.shown().resolve(run.number() + ".trace");
+        if (Files.exists(trace)) {
+            assertThat(succeed("trace", run.number(), "--cluster", old.folder()).out())
+                    .contains(Files.readAllLines(trace).get(1));
+        }
+    }
+
+    private static Invocation succeed(Object... arguments) {
+        Invocation done = Invocation.of(arguments);
+        assertThat(done.exitCode()).as(done.err()).isZero();
+        return done;
     }
 
     private static void assertRefused(Object... arguments) {
         Invocation refused = Invocation.of(arguments);
         assertThat(refused.exitCode()).as(refused.err()).isEqualTo(2);
         assertThat(refused.err()).contains("another build").doesNotContain("recover");
-    }
-
-    private static Map<Path, String> hashesIn(Path root) throws IOException {
-        Map<Path, String> hashes = new TreeMap<>();
-        try (Stream<Path> files = Files.walk(root)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                hashes.put(root.relativize(file), Sha256.of(Files.readAllBytes(file)));
-            }
-        }
-        return hashes;
     }
 }

@@ -22,13 +22,19 @@ class FolderFormatTest {
     @TempDir
     Path root;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"1 1.mirror", "2.mirror", "3 3.mirror"})
-    void aFolderOfAnEarlierFormatIsRefused(String marks) throws IOException {
-        folderMarked(marks);
+    @Test
+    void aFolderOverWhichAnOlderBackupWasCopiedIsRefused() throws IOException {
+        folderMarked("3 3.mirror 4 4.mirror");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("another build");
-        assertThat(marks()).doesNotContain("format-4");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("into an empty folder");
+    }
+
+    @Test
+    void aFolderWhoseRecordsAreNotOfItsEarlierFormatIsRefused() throws IOException {
+        folderMarked("3 3.mirror");
+
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("no known build wrote");
+        assertThat(marks()).containsExactly("format-3", "format-3.mirror");
     }
 
     @Test
@@ -52,15 +58,14 @@ class FolderFormatTest {
         assertThat(format).isEqualTo(FolderFormat.CURRENT);
     }
 
-    private DataFolder.Identity folderMarked(String marks) throws IOException {
-        try (var data = new DataFolder(root, CONFIG)) {
+    private void folderMarked(String marks) throws IOException {
+        try (var _ = new DataFolder(root, CONFIG)) {
             for (String mark : marks()) {
                 Files.delete(root.resolve(mark));
             }
             for (String mark : List.of(marks.split(" "))) {
                 Files.createFile(root.resolve("format-" + mark));
             }
-            return data.identity();
         }
     }
 
