@@ -1,5 +1,15 @@
 package idem.cli;
 
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import java.util.Comparator;
+import java.util.ArrayList;
+import idem.engine.wire.RecordCodec;
+import idem.cluster.ledger.Entry;
+import idem.verifier.stored.Tag;
 import static idem.cli.OldCluster.hashesIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports single folders. It is here, and not beside the importer, to share the frozen clusters with {@link OtherFormatTest}. */
 class ImporterTest {
+    private record Proposal(@Tag(1) long term, @Tag(2) Entry entry) {}
+
     @TempDir
     Path folder;
 
@@ -46,10 +58,10 @@ class ImporterTest {
         withSnapshot.open(0);
         without.open(0);
 
-        Ledger replayed = seatOf(without).committed();
+        Ledger replayed = ledgerOf(without);
         assertThat(replayed.runs()).extracting(RunRecord::identity)
                 .isEqualTo(without.runs().stream().map(OldCluster.Run::identity).toList());
-        assertThat(replayed).usingRecursiveComparison().ignoringFields("moved").isEqualTo(seatOf(withSnapshot).committed());
+        assertThat(replayed).usingRecursiveComparison().ignoringFields("moved").isEqualTo(ledgerOf(withSnapshot));
     }
 
     @ParameterizedTest
@@ -113,7 +125,7 @@ class ImporterTest {
         old.open(0);
 
         assertThat(new DiskReader(old.data(0)).contents().unreadable()).isEmpty();
-        assertThat(seatOf(old).runs()).hasSizeGreaterThanOrEqualTo(old.runs().size() - 1);
+        assertThat(ledgerOf(old).runs()).hasSizeGreaterThanOrEqualTo(old.runs().size() - 1);
         assertThat(old.data(0).resolve("identity")).hasSameBinaryContentAs(old.data(0).resolve("identity.mirror"));
     }
 
@@ -138,13 +150,25 @@ class ImporterTest {
         return steps <= 2 * names.size();
     }
 
-    /** Reads the first node's seat, and takes all of its log for committed. */
-    private static SeatArchive seatOf(OldCluster cluster) {
-        Mark mark = SeatFolders.markIn(cluster.data(0).resolve("mark"));
-        Mark end = new Mark(mark.log(), mark.draw(), Long.MAX_VALUE, mark.recovered());
-        SeatArchive seat = SeatArchive.readAll(cluster.data(0).resolve("control"), end).getFirst();
-        assertThat(seat.unreadable()).isEmpty();
-        return seat;
+    /** Applies all of the first node's log to its snapshot, as its voter would once that was committed. */
+    private static Ledger ledgerOf(OldCluster cluster) throws IOException {
+        Ledger ledger = Ledger.EMPTY;
+        for (Path snapshot : cluster.seatFiles(0, "snapshot.*")) {
+            ledger = RecordCodec.of(Ledger.class).decode(SealedFile.read(snapshot));
+        }
+        List<LogEntryProto> log = new ArrayList<>();
+        for (Path segment : cluster.seatFiles(0, "log_.*")) {
+            LogSegment.readSegmentFile(segment.toFile(), LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                    SizeInBytes.valueOf("4MB"), CorruptionPolicy.EXCEPTION, null, log::add);
+        }
+        log.sort(Comparator.comparingLong(LogEntryProto::getIndex));
+        for (LogEntryProto logged : log) {
+            if (logged.hasStateMachineLogEntry()) {
+                byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
+                ledger = ledger.apply(RecordCodec.of(Proposal.class).decode(bytes).entry());
+            }
+        }
+        return ledger;
     }
 
     private static int writtenLength(byte[] log) {

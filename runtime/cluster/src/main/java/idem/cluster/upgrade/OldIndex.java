@@ -60,13 +60,15 @@ final class OldIndex {
         draft.put(file, out.toByteArray());
     }
 
-    /** Positions are left out, since they have the old build's digests. The leader then lists each run once more. */
     private static Struct converted(Struct update) {
         long from = update.part("from").number("results");
-        return update.with("listing", OldListings.converted(update.part("listing")))
-                .with("from", START)
-                .with("to", START)
-                .with("doubt", from == STRANDED ? "STRANDED" : from == DISPUTED ? "DISPUTED" : null);
+        Struct listing = OldListings.converted(update.part("listing"));
+        if (from == STRANDED) {
+            // A client may have been told that these were saved, which is all that it now takes to be confirmed.
+            listing = listing.with("confirmed", listing.parts("unconfirmed")).with("unconfirmed", null);
+        }
+        Struct next = update.with("listing", listing).with("doubt", from == DISPUTED ? "DISPUTED" : null);
+        return from < 0 ? next.with("from", START).with("to", START) : next;
     }
 
     private static void append(Struct update, ByteArrayOutputStream out) {

@@ -3,7 +3,6 @@ package idem.cluster.upgrade;
 import idem.engine.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

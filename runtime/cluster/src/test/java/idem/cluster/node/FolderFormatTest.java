@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderFormatTest {
     private static final ClusterConfig CONFIG = ClusterConfig.onLoopback(List.of(new Address("127.0.0.1", 7700)));

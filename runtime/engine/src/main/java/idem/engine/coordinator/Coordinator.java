@@ -175,6 +175,7 @@ public final class Coordinator {
             case Report.Ended ended -> outcomes.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
+            case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full -> dealAgain(known, node, full);
             case Report.Failed failed -> attempt(() -> propose.apply(new RunCommand.Fail(failed.why())));
         }
@@ -444,6 +445,13 @@ public final class Coordinator {
         }
     }
 
+    private void awaitInitialState(Known now, Report.InitialStateAway away) {
+        if (now.state.course().isCurrent(away.shard(), away.incarnation())) {
+            // Repair may have moved the blobs since they were submitted, so any node that is away may have them.
+            await(Holdup.Lack.INITIAL_STATE, disksOf(away()));
+        }
+    }
+
     private void await(Holdup.Lack lack, Collection<Integer> disks) {
         runningSinceNs = nanoClock.getAsLong();
         outage.hear(lack, disks, runningSinceNs);
@@ -515,9 +523,8 @@ public final class Coordinator {
         }
         savedNames
                 .usurper(published.ordinals(), receipts.saved())
-                .map(name ->
-                        new RunCommand.Fail("a replay published " + name + " in place of one of the results that were"
-                                + " saved; those stand, but the program or a machine is not deterministic"))
+                .map(name -> new RunCommand.Fail("a replay published " + name
+                        + " in place of one of the results that were" + " saved" + RunState.EITHER_IS_WRONG))
                 .ifPresentOrElse(
                         fail -> attempt(() -> propose.apply(fail)), () -> saveIfAdmitted(now, node, published));
     }

@@ -6,6 +6,7 @@ import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ public record RunState(
         @Tag(8) @Nullable BlobRef outcome,
         @Tag(9) String error) {
 
+    /** Ends the error of a run whose replay disagrees with a saved result. */
+    public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
+            + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
+
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
         return new RunState(
                 Phase.RUNNING,
@@ -57,9 +62,25 @@ public record RunState(
         return with(course, nextResults);
     }
 
+    /** Adds the results whose names are new. One that is known, but has no holder, takes that of the same bytes. */
+    public RunState adding(List<SavedResult> more) {
+        Map<String, SavedResult> offered = new LinkedHashMap<>();
+        more.forEach(result -> offered.putIfAbsent(result.name(), result));
+        List<SavedResult> next = new ArrayList<>(results.size() + offered.size());
+        for (SavedResult saved : results) {
+            SavedResult again = offered.remove(saved.name());
+            boolean found = again != null
+                    && saved.blob().holders().isEmpty()
+                    && again.blob().sha256().equals(saved.blob().sha256());
+            next.add(found ? again : saved);
+        }
+        next.addAll(offered.values());
+        return with(course, next);
+    }
+
     /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
     public RunState stoppedAs(RunState other) {
-        return withResults(other.results).stop(other.phase, other.outcome, other.error);
+        return with(course, other.results).stop(other.phase, other.outcome, other.error);
     }
 
     /** Makes a run that has stopped, of which nothing else is left. */
@@ -145,15 +166,10 @@ public record RunState(
                 return stop(
                         Phase.FAILED,
                         null,
-                        "a replay published " + saved.name() + " with other bytes than were saved; the saved result"
-                                + " stands, but the program or a machine is not deterministic");
+                        "a replay published " + saved.name() + " with other bytes than were saved" + EITHER_IS_WRONG);
             }
         }
-        List<SavedResult> next = new ArrayList<>(results);
-        command.results().stream()
-                .filter(result -> offered.containsKey(result.name()))
-                .forEach(next::add);
-        return with(course, next).withTrace(trace.with(command.traces()));
+        return adding(command.results()).withTrace(trace.with(command.traces()));
     }
 
     private RunState with(Course nextCourse, List<SavedResult> nextResults) {
