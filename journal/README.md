@@ -119,6 +119,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-reviews-scripts](the-reviews-scripts.md): what the scripts of the 124 bugs say after the last fixes.
 - [promises-at-e9113150](promises-at-e9113150.md): the same after the last fixes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
+- [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).

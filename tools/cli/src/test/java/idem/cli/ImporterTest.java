@@ -1,37 +1,34 @@
 package idem.cli;
 
-import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.Comparator;
-import java.util.ArrayList;
-import idem.engine.wire.RecordCodec;
-import idem.cluster.ledger.Entry;
-import idem.verifier.stored.Tag;
 import static idem.cli.OldCluster.hashesIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.consensus.ratis.SealedFile;
-import idem.cluster.consensus.ratis.SeatArchive;
-import idem.cluster.consensus.ratis.SeatFolders;
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.local.Folders;
 import idem.cluster.node.DiskReader;
 import idem.cluster.node.Node;
-import idem.cluster.protocol.Mark;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.upgrade.Importer;
+import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +56,8 @@ class ImporterTest {
         without.open(0);
 
         Ledger replayed = ledgerOf(without);
-        assertThat(replayed.runs()).extracting(RunRecord::identity)
+        assertThat(replayed.runs())
+                .extracting(RunRecord::identity)
                 .isEqualTo(without.runs().stream().map(OldCluster.Run::identity).toList());
         assertThat(replayed).usingRecursiveComparison().ignoringFields("moved").isEqualTo(ledgerOf(withSnapshot));
     }
@@ -84,14 +82,17 @@ class ImporterTest {
     @Test
     void aFolderIsLeftAsItIsIfAnyOfItCannotBeRead() throws IOException {
         OldCluster old = OldCluster.unpack(3, folder);
-        SealedFile.write(old.seatFiles(0, "snapshot[^m]*").getFirst().resolveSibling("snapshot.9_999999"), new byte[] {7});
+        SealedFile.write(
+                old.seatFiles(0, "snapshot[^m]*").getFirst().resolveSibling("snapshot.9_999999"), new byte[] {7});
         Files.delete(old.data(1).resolve("index"));
         Files.createDirectory(old.data(1).resolve("index"));
         Map<Path, String> before = hashesIn(old.folder());
-        ClusterConfig other = ClusterConfig.onLoopback(ClusterConfig.load(old.folder()).founders());
+        ClusterConfig other =
+                ClusterConfig.onLoopback(ClusterConfig.load(old.folder()).founders());
 
         assertThatThrownBy(() -> old.open(0)).hasMessageContaining("no known build wrote");
-        assertThatThrownBy(() -> old.open(1)).hasMessageContaining("can't read " + old.data(1).resolve("index"));
+        assertThatThrownBy(() -> old.open(1))
+                .hasMessageContaining("can't read " + old.data(1).resolve("index"));
         assertThatThrownBy(() -> Node.format(other, other.founders().get(2), old.data(2)))
                 .hasMessageContaining("belongs to another cluster");
 
@@ -110,7 +111,8 @@ class ImporterTest {
 
         assertThat(new DiskReader(old.data(0)).contents().unreadable())
                 .satisfiesExactlyInAnyOrder(
-                        file -> assertThat(file).contains("log_inprogress"), file -> assertThat(file).endsWith("index"));
+                        file -> assertThat(file).contains("log_inprogress"),
+                        file -> assertThat(file).endsWith("index"));
     }
 
     @Test
@@ -126,7 +128,8 @@ class ImporterTest {
 
         assertThat(new DiskReader(old.data(0)).contents().unreadable()).isEmpty();
         assertThat(ledgerOf(old).runs()).hasSizeGreaterThanOrEqualTo(old.runs().size() - 1);
-        assertThat(old.data(0).resolve("identity")).hasSameBinaryContentAs(old.data(0).resolve("identity.mirror"));
+        assertThat(old.data(0).resolve("identity"))
+                .hasSameBinaryContentAs(old.data(0).resolve("identity.mirror"));
     }
 
     /** Does so many of an import's steps, of which the first leaves half a file. Says whether there are more. */
@@ -145,7 +148,8 @@ class ImporterTest {
         }
         for (int move = 0; move < steps - 1; move++) {
             Path name = names.get(move / 2);
-            Files.move((move % 2 == 0 ? data : prepared).resolve(name), (move % 2 == 0 ? replaced : data).resolve(name));
+            Files.move(
+                    (move % 2 == 0 ? data : prepared).resolve(name), (move % 2 == 0 ? replaced : data).resolve(name));
         }
         return steps <= 2 * names.size();
     }
@@ -158,14 +162,20 @@ class ImporterTest {
         }
         List<LogEntryProto> log = new ArrayList<>();
         for (Path segment : cluster.seatFiles(0, "log_.*")) {
-            LogSegment.readSegmentFile(segment.toFile(), LogSegmentPath.matchLogSegment(segment).getStartEnd(),
-                    SizeInBytes.valueOf("4MB"), CorruptionPolicy.EXCEPTION, null, log::add);
+            LogSegment.readSegmentFile(
+                    segment.toFile(),
+                    LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                    SizeInBytes.valueOf("4MB"),
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    log::add);
         }
         log.sort(Comparator.comparingLong(LogEntryProto::getIndex));
         for (LogEntryProto logged : log) {
             if (logged.hasStateMachineLogEntry()) {
                 byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
-                ledger = ledger.apply(RecordCodec.of(Proposal.class).decode(bytes).entry());
+                ledger = ledger.apply(
+                        RecordCodec.of(Proposal.class).decode(bytes).entry());
             }
         }
         return ledger;

@@ -1,7 +1,5 @@
 package idem.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import idem.cluster.node.Node;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
@@ -76,7 +74,8 @@ record OldCluster(Path folder, Path shown) {
             }
             changes.put(encoded(before.get(node)), encoded(after.get(node)));
         }
-        Pattern any = Pattern.compile(changes.keySet().stream().map(Pattern::quote).collect(Collectors.joining("|")));
+        Pattern any =
+                Pattern.compile(changes.keySet().stream().map(Pattern::quote).collect(Collectors.joining("|")));
         for (Path file : filesIn(folder.getParent())) {
             String old = Files.readString(file, StandardCharsets.ISO_8859_1);
             String text = replace(old, any, changes);
@@ -89,12 +88,27 @@ record OldCluster(Path folder, Path shown) {
     }
 
     /** A run as {@code status --json} shows it. */
-    record Run(String number, String identity, String name, String phase, String submitted, int results, String recoveries, String error) {
+    record Run(
+            String number,
+            String identity,
+            String name,
+            String phase,
+            String submitted,
+            int results,
+            String recoveries,
+            String error) {
         static List<Run> allIn(String status) {
             return Stream.of(status.split("\\{(?=\"run\":)"))
                     .skip(1)
-                    .map(run -> new Run(field(run, "run"), field(run, "identity"), field(run, "name"), field(run, "phase"), field(run, "submitted_ms"),
-                            Integer.parseInt(field(run, "results")), field(run, "recoveries"), field(run, "error")))
+                    .map(run -> new Run(
+                            field(run, "run"),
+                            field(run, "identity"),
+                            field(run, "name"),
+                            field(run, "phase"),
+                            field(run, "submitted_ms"),
+                            Integer.parseInt(field(run, "results")),
+                            field(run, "recoveries"),
+                            field(run, "error")))
                     .toList();
         }
 

@@ -39,7 +39,8 @@ class OtherFormatTest {
         succeed("submit", "hello", "--cluster", old.folder(), "--out", folder.resolve("new"));
 
         List<Run> before = old.runs();
-        List<Run> after = Run.allIn(succeed("status", "--json", "--cluster", old.folder()).out());
+        List<Run> after =
+                Run.allIn(succeed("status", "--json", "--cluster", old.folder()).out());
         assertThat(after).hasSize(before.size() + 1);
         assertThat(after.getLast().number()).isEqualTo("1010");
         for (int place = 0; place < before.size(); place++) {
@@ -53,7 +54,9 @@ class OtherFormatTest {
             }
             assertSameResults(old, run, "--cluster");
         }
-        assertThat(succeed("verify", "hello", "--manifest", folder.resolve("out/1003.manifest")).out()).contains("identical");
+        assertThat(succeed("verify", "hello", "--manifest", folder.resolve("out/1003.manifest"))
+                        .out())
+                .contains("identical");
     }
 
     @ParameterizedTest
@@ -104,7 +107,8 @@ class OtherFormatTest {
         Invocation read = succeed("results", 1007, "--data", old.folder(), "--out", folder.resolve("out"));
 
         assertThat(read.err()).contains("could not read all of", "another build");
-        assertThat(hashesIn(folder.resolve("out"))).isEqualTo(hashesIn(old.shown().resolve("1007")));
+        assertThat(hashesIn(folder.resolve("out")))
+                .isEqualTo(hashesIn(old.shown().resolve("1007")));
     }
 
     /** A manifest has the hashes of the inputs, the results and the objects' histories. Later builds may add lines to it. */

@@ -51,8 +51,13 @@ public sealed interface Entry {
     @Tag(10)
     record Restore(@Tag(1) RunListing run) implements Entry {}
 
+    /** @param unmarked leaves the {@link Lineage} as it is, as an imported entry must if its build noted no recoveries there */
     @Tag(4)
-    record EndRecovery(@Tag(1) Era era) implements Entry {}
+    record EndRecovery(@Tag(1) Era era, @Tag(2) boolean unmarked) implements Entry {
+        public EndRecovery(Era era) {
+            this(era, false);
+        }
+    }
 
     /** Is a leader's first entry. See {@link Lineage}. */
     @Tag(15)

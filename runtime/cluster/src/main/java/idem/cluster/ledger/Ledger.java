@@ -58,7 +58,8 @@ public record Ledger(
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
             case Entry.EndRecovery end ->
-                new Ledger(next, end.era(), lastRun, roster.recover(next), runs, moved, pieces);
+                new Ledger(
+                        next, end.era(), lastRun, end.unmarked() ? roster : roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
         };

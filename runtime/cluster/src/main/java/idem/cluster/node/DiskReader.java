@@ -1,13 +1,13 @@
 package idem.cluster.node;
 
-import idem.cluster.transport.BadSetupException;
-import idem.cluster.local.Folders;
-import idem.cluster.upgrade.Importer;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.local.Folders;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.store.LastingFiles;
+import idem.cluster.transport.BadSetupException;
+import idem.cluster.upgrade.Importer;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.io.UncheckedIOException;

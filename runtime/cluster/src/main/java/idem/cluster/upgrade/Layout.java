@@ -58,10 +58,9 @@ record Layout(Map<String, Definition> definitions) {
         return Objects.requireNonNull(definitions.get(type.name()), type.name());
     }
 
-    /** Says whether the build knew of leaders' draws. It also let a recovery end a run that the ledger had as running. */
-    boolean hasLineage() {
-        return definitions.get("Roster") instanceof Fields roster
-                && roster.names().contains("lineage");
+    boolean has(String record, String field) {
+        return definitions.get(record) instanceof Fields fields
+                && fields.names().contains(field);
     }
 
     private Layout changedBy(String text) {

@@ -58,6 +58,8 @@ final class OldLedger {
             case "Entry.Advance" -> advance(entry.number("run"), entry.part("command"));
             case "Entry.Restore" -> restore(entry.part("run"));
             case "Entry.Piece" -> piece(entry);
+            case "Entry.EndRecovery" ->
+                entry.with("unmarked", !(layout.has("Roster", "lineage") && layout.has("Lineage", "recovered")));
             case "Entry.SkipRuns" -> {
                 lastRun = Math.max(lastRun, entry.number("lastRun"));
                 yield entry;
@@ -100,7 +102,8 @@ final class OldLedger {
                     OldListings.restored(number != 0 && !runs.containsKey(number) ? number : lastRun + 1, found),
                     List.of());
         }
-        return OldRun.isRunning(known.part("state")) && !layout.hasLineage()
+        // The builds that had no lineage always left a running run alone.
+        return OldRun.isRunning(known.part("state")) && !layout.has("Roster", "lineage")
                 ? NO_CHANGE
                 : change(OldListings.completed(known, found), List.of());
     }
