@@ -51,7 +51,11 @@ public sealed interface Entry {
     @Tag(10)
     record Restore(@Tag(1) RunListing run) implements Entry {}
 
-    /** @param unmarked leaves the {@link Lineage} as it is, as an imported entry must if its build noted no recoveries there */
+    /**
+     * Lets the group serve clients again.
+     *
+     * @param unmarked leaves the {@link Lineage} as it is, as an imported entry must if its build noted no recoveries there
+     */
     @Tag(4)
     record EndRecovery(@Tag(1) Era era, @Tag(2) boolean unmarked) implements Entry {
         public EndRecovery(Era era) {
