@@ -7,8 +7,10 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
+- [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
+- [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
+- [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
-- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
@@ -70,6 +72,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [leaning-on-ratis](leaning-on-ratis.md): what still depends on Ratis's internals, and what pins it.
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
+- [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
 
@@ -100,6 +103,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
+- [a-release](a-release.md): the tarball, the one place for the version, and how a new project finds its jars.
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.

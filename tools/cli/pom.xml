@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>0.1.0</version><relativePath>../..</relativePath></parent>
+  <parent><groupId>dev.idem</groupId><artifactId>idem-parent</artifactId><version>${revision}</version><relativePath>../..</relativePath></parent>
   <artifactId>idem-cli</artifactId>
   <description>The idem command.</description>
 
@@ -10,6 +10,7 @@
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-oasis</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-workloads</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId></dependency>

@@ -121,4 +121,7 @@ public sealed interface Entry {
                     .withTrace(before.trace().with(run.state().trace().results())));
         }
     }
+    /** Lets runs out of the queue, or sends them back to it. */
+    @Tag(40)
+    record Reissue(@Tag(1) List<Ticket.Change> changes) implements Entry {}
 }
