@@ -58,6 +58,10 @@ public record RunState(
         return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
     }
 
+    public RunState withResults(List<SavedResult> nextResults) {
+        return with(course, nextResults);
+    }
+
     /** Adds the results whose names are new. One that is known, but has no holder, takes that of the same bytes. */
     public RunState adding(List<SavedResult> more) {
         Map<String, SavedResult> offered = new LinkedHashMap<>();
