@@ -50,3 +50,12 @@ Three one-core nodes on eight cores that other work also used, so the times are 
 | 20 variants of 200 MiB a node, heaps of 512 MiB | 20 fail | all finish in 74 s; 5 requeues |
 | 12 variants that take and drop 220 MiB in turn | not run | all finish in 91 s; 7 requeues |
 | 12 variants of 150 MiB a node | not run | all finish in 62 s; 3 requeues |
+
+The time of many runs at once, against their time in sequence, is in [the manual](../docs/runs.md#the-queue). It was measured with 100 runs, alternately, and the two sides were builds
+that differ by a change to error reports. The gain is probably the client's check of one program overlapping the run of another, since mostly one run was running.
+The nodes and clients used 15% more CPU time. With 200 runs on an overloaded machine, one try gave 134 s against 251, which shows only that all of them finish.
+
+The script that showed the restarts waited only while a run was `running`. It was made stricter, to wait for the queue too:
+
+    -    while time.monotonic() - began < 190 and (now is None or now["running"]):
+    +    while time.monotonic() - began < 190 and (now is None or now["running"] or now["queued"]):
