@@ -8,6 +8,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
+- [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
 - [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check

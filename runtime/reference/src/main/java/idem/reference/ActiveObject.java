@@ -1,4 +1,5 @@
 package idem.reference;
+import idem.verifier.logs.LogMessage;
 
 import idem.api.Future;
 import idem.api.Merged;
@@ -69,6 +70,7 @@ final class ActiveObject extends WiredActivity {
     private long futuresAsked;
     private long childrenSpawned;
     private int identitiesGiven;
+    private long logged;
 
     ActiveObject(
             Run run,
@@ -329,6 +331,12 @@ final class ActiveObject extends WiredActivity {
         Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
         new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
+    }
+
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        var author = LogMessage.Author.ofObject(id(), name());
+        run.log.accept(LogMessage.of(author, ++logged, chronicle.served(), label, text, thrown));
     }
 
     @Override

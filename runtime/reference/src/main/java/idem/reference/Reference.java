@@ -1,4 +1,5 @@
 package idem.reference;
+import idem.verifier.logs.LogMessage;
 
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -30,6 +31,7 @@ public final class Reference {
 
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
+    private Consumer<LogMessage> log = _ -> {};
     private OptionalLong perturbation = OptionalLong.empty();
     private @Nullable Relief relief;
 
@@ -48,7 +50,7 @@ public final class Reference {
      * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
      */
     public Outcome run(ResultSink results) {
-        return new Run(program, results, perturbation, tracers, relief).toEnd();
+        return new Run(program, results, perturbation, tracers, relief, log).toEnd();
     }
 
     /** Delays objects at random and makes queues short, which must change nothing but the time that the run takes. */
@@ -75,6 +77,12 @@ public final class Reference {
     /** Says whether a run that can be repeated ran out of memory after {@link #despiteOtherObjects} had added threads or queue room. */
     public boolean isBetterRepeated() {
         return relief != null && relief.isBetterRepeated();
+    }
+
+    /** Gives {@code sink} all that the program logs, on the threads that write it. Otherwise that is dropped. */
+    public Reference logging(Consumer<LogMessage> sink) {
+        log = sink;
+        return this;
     }
 
     /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */

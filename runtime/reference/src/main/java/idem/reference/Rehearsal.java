@@ -1,4 +1,5 @@
 package idem.reference;
+import idem.verifier.logs.LogLines;
 
 import idem.api.Input;
 import idem.api.Program;
@@ -23,7 +24,8 @@ import java.util.TreeMap;
  * }</pre>
  *
  * The program is checked and rewritten as for any run, and keeps its line numbers and the names of its variables. It
- * needs no JVM flags, and nothing has a time limit, so a debugger may hold any thread for as long as it likes.
+ * needs no JVM flags, and nothing has a time limit, so a debugger may hold any thread for as long as it likes. What it logs goes to
+ * {@code System.err}.
  *
  * @param results by name
  */
@@ -47,7 +49,12 @@ public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
     public static Rehearsal of(Class<? extends Program> program, Input input) {
         CheckedProgram checked = Verifier.check(ProgramSource.ofClass(program), input, NO_LIMIT);
         NavigableMap<String, byte[]> results = new TreeMap<>();
-        return new Rehearsal(results, Reference.run(checked, results::put));
+        var lines = new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
+        try {
+            return new Rehearsal(results, new Reference(checked).logging(lines::add).run(results::put));
+        } finally {
+            lines.finish();
+        }
     }
 
     /**
@@ -59,7 +66,7 @@ public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
         byte[] content = results.get(name);
         if (content == null) {
             throw new NoSuchElementException(name + " is not among the results " + results.keySet()
-                    + (outcome.succeeded() ? "" : "; the run failed:\n" + String.join("\n", outcome.report())));
+                    + (outcome.succeeded() ? "" : "; the run failed:\n" + String.join("\n", outcome.reportWithTraces())));
         }
         return new String(content, StandardCharsets.UTF_8);
     }

@@ -1,4 +1,5 @@
 package idem.reference;
+import idem.verifier.logs.LogMessage;
 
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
@@ -36,6 +37,7 @@ final class Run {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Motion motion;
+    final Consumer<LogMessage> log;
     final RequestTypes requestTypes = new RequestTypes();
     final Set<Lane> fullLanes = ConcurrentHashMap.newKeySet();
 
@@ -59,7 +61,8 @@ final class Run {
             ResultSink results,
             OptionalLong perturbation,
             Map<Long, Consumer<Served>> tracers,
-            @Nullable Relief relief) {
+            @Nullable Relief relief, Consumer<LogMessage> log) {
+ this.log = log;
         this.motion = new Motion(relief);
         this.program = program;
         this.results = results;

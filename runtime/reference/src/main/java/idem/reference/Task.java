@@ -1,4 +1,5 @@
 package idem.reference;
+import idem.verifier.logs.LogMessage;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
@@ -21,7 +22,7 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
                 return;
             }
             try {
-                Activity.enter(new TaskActivity());
+                Activity.enter(activity(run, callerName));
                 promise.fill(reply(run, callerName));
                 motion.pause();
             } catch (RuntimeException | Error e) {
@@ -30,6 +31,16 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
                 }
             }
         });
+    }
+
+    private Activity activity(Run run, String callerName) {
+        return new TaskActivity() {
+            @Override
+            public void log(String label, String text, @Nullable Throwable thrown) {
+                var author = LogMessage.Author.ofTask(promise.caller(), callerName, promise.number());
+                run.log.accept(LogMessage.of(author, ++logged, 0, label, text, thrown));
+            }
+        };
     }
 
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.

@@ -137,12 +137,11 @@ final class OutsideWorld {
     }
 
     @Refused("io")
-    public static final class Prints extends Scenario {
+    public static final class AsksWhetherItPrinted extends Scenario {
 
         @Override
         public Object compute() {
-            System.out.println("hello");
-            return 0;
+            return System.out.checkError();
         }
     }
 

@@ -31,6 +31,7 @@ public final class IdemCommand {
             NodeCommand.class,
             SubmitCommand.class,
             StatusCommand.class,
+            LogsCommand.class,
             TraceCommand.class,
             DashboardCommand.class,
             ResultsCommand.class,

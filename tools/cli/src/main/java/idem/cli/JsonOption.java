@@ -25,6 +25,10 @@ final class JsonOption {
         remarks += " [" + remark + "]";
     }
 
+    boolean isWanted() {
+        return wanted;
+    }
+
     /** Prints the summary in the form that was asked for. */
     void print(String text, Json json) {
         added.forEach(json::put);

@@ -43,7 +43,13 @@ final class ReferenceCommand extends Subcommand {
     public Integer call() throws IOException {
         long startNs = System.nanoTime();
         Candidate candidate = Candidate.of(program);
-        Outcome outcome = run(new Reference(candidate.program()));
+        var log = new LogPrinter(stderr(), false);
+        Outcome outcome;
+        try {
+            outcome = run(new Reference(candidate.program()).logging(log::addNow));
+        } finally {
+            log.finish();
+        }
         double seconds = (System.nanoTime() - startNs) / 1e9;
         out.finish();
         manifest.save(() -> new Manifest(null, candidate.provenance(), resultHashes, Account.of(outcome)));

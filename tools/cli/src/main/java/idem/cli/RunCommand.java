@@ -1,4 +1,6 @@
 package idem.cli;
+import idem.cluster.client.ClusterException;
+import idem.cluster.client.LogReader;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.Lifetime;
@@ -65,8 +67,24 @@ final class RunCommand extends Subcommand {
             } catch (IOException | RuntimeException | VirtualMachineError e) {
                 throw CommandException.runFailed(Errors.describe(e) + "; " + wayBack(cluster), e);
             }
+            printLog(client, identity);
             cluster.keepFolder(false);
             return run.summary(end).print(stderr(), json, out.folder().toString());
+        }
+    }
+
+    /** The cluster is about to go, and its log with it. */
+    private void printLog(ClusterClient client, UUID identity) {
+        LogReader reader = client.logOf(identity.toString(), "");
+        var printer = new LogPrinter(stderr(), false);
+        try {
+            printer.addAll(reader.read(client.status().live()));
+        } catch (ClusterException | CommandException e) {
+            Errors.warn(stderr(), "the run's log can't be had: " + e.getMessage());
+        }
+        printer.finish();
+        if (!printer.isEmpty()) {
+            var _ = printer.finish(reader, stderr());
         }
     }
 

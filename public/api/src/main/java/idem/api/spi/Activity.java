@@ -47,6 +47,14 @@ public abstract class Activity {
     public abstract Future<?> task(Function<?, ?> function, @Nullable Object argument);
 
     /**
+     * Takes what the program prints or logs. It must neither fail nor run any of the program's code.
+     *
+     * @param label says which stream or logger it came through
+     * @param thrown an exception whose stack is to follow the text
+     */
+    public void log(String label, String text, @Nullable Throwable thrown) {}
+
+    /**
      * Returns a number that this object has not been given before: 1, then 2, and so on. The rewrites use it in place
      * of an identity hash, so it is part of the object's state.
      */

@@ -12,6 +12,9 @@ public class TaskActivity extends Activity {
 
     public int identities;
 
+    /** How many messages it has logged. */
+    public long logged;
+
     @Override
     public final void serve(Sender sender) {
         throw Misuse.cannotWait();

@@ -1,4 +1,6 @@
 package idem.testkit.simulation;
+import idem.verifier.logs.LogMessage;
+import java.util.function.Consumer;
 
 import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
@@ -12,6 +14,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Layout {
     /** Loading costs more than a schedule does. Two loaders still make state cross from one to the other. */
     private static final int LOADERS = 2;
+
+    /** Takes what the program logs, on any node of any simulation with this layout. */
+    volatile Consumer<LogMessage> log = _ -> {};
 
     private final Submission submission;
     private final String planSha256;
@@ -44,6 +49,6 @@ public final class Layout {
     }
 
     public LoadedProgram loadedOn(int node) {
-        return loaded.computeIfAbsent(node % LOADERS, _ -> new LoadedProgram(submission.plan()));
+        return loaded.computeIfAbsent(node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message)));
     }
 }

@@ -1,4 +1,5 @@
 package idem.cluster.client;
+import java.util.function.Function;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Calls;
@@ -23,13 +24,19 @@ final class Canvass {
     /** Returns the answers of the wanted kind that came in time. */
     static <R extends Reply> Map<NodeRecord, R> ask(
             Calls calls, List<NodeRecord> nodes, Request request, Class<R> wanted, Duration timeout) {
+        return ask(calls, nodes, _ -> request, wanted, timeout);
+    }
+
+    /** Does the same, with a request of its own for each node. */
+    static <R extends Reply> Map<NodeRecord, R> ask(
+            Calls calls, List<NodeRecord> nodes, Function<NodeRecord, Request> request, Class<R> wanted, Duration timeout) {
         List<CompletableFuture<Reply>> replies = new ArrayList<>();
         List<CompletableFuture<Reply>> turns = new ArrayList<>();
         for (NodeRecord node : nodes) {
             if (turns.size() >= AT_ONCE) {
                 turns.get(turns.size() - AT_ONCE).join();
             }
-            replies.add(calls.send(node.address(), request, timeout).exceptionally(_ -> new Reply.Done()));
+            replies.add(calls.send(node.address(), request.apply(node), timeout).exceptionally(_ -> new Reply.Done()));
             turns.add(replies.getLast().copy().completeOnTimeout(new Reply.Done(), TURN_MS, TimeUnit.MILLISECONDS));
         }
         Map<NodeRecord, R> answers = new LinkedHashMap<>();

@@ -365,6 +365,11 @@ public final class ClusterClient implements AutoCloseable {
         return counters;
     }
 
+    /** Returns a reader of what a run has logged: of one object with its children and tasks, or of all if that is empty. */
+    public LogReader logOf(String identity, String object) {
+        return new LogReader(calls, identity, object);
+    }
+
     /** Asks all live nodes how they are, and what they are doing for those of {@code runs} that are running. */
     public Inspection inspect(LongPredicate runs) {
         return Inspection.gather(status(), runs, calls);

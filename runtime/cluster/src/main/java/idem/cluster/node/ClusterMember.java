@@ -251,8 +251,8 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public void viewed(View view) {
             Hosts joined = Objects.requireNonNull(hosts);
-            joined.follow(view);
             machine.viewed(view);
+            joined.follow(view);
             Directory directory = membership.directory();
             indexFollower.viewed(
                     view,

@@ -43,7 +43,7 @@ public interface Machine {
     /** Notes, durably, the history that the disk has joined. */
     void joined(long history) throws IOException;
 
-    /** Takes note of each view. It does not block. */
+    /** Takes note of each view, before any run in it is hosted. It does not block. */
     default void viewed(View view) {}
 
     /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */

@@ -1,4 +1,8 @@
 package idem.cluster.node;
+import idem.verifier.logs.LogMessage;
+import java.util.function.Consumer;
+import idem.engine.plan.LoadedProgram;
+import idem.cluster.logs.NodeLogs;
 
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.ratis.GrowthFile;
@@ -57,6 +61,7 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final NodeLogs logs;
     private final HistoryKeeper histories;
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
@@ -130,6 +135,13 @@ public final class Node implements AutoCloseable {
         histories = new HistoryKeeper(
                 DataFolder.historiesIn(settings.data()), machine.index(), new Calls(transport), transport.loop());
         member = new ClusterMember(settings.config(), who, transport, machine);
+        logs = new NodeLogs(
+                settings.data().resolve("program-logs"),
+                settings.address(),
+                () -> member.membership().directory().records(),
+                new Calls(transport),
+                transport.loop(),
+                System::currentTimeMillis);
         watchdog = new Watchdog(
                 settings,
                 data,
@@ -196,7 +208,8 @@ public final class Node implements AutoCloseable {
         RunWorkers share = workers.share();
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
-        RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        Consumer<LogMessage> log = logs.sinkOf(run);
+        RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, System::nanoTime, limits, code -> new LoadedProgram(code, log));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -299,6 +312,7 @@ public final class Node implements AutoCloseable {
         public void viewed(View view) {
             notes.votersAre(view.voters());
             histories.viewed(view);
+            logs.viewed(view);
         }
 
         @Override
@@ -343,6 +357,11 @@ public final class Node implements AutoCloseable {
         public CompletableFuture<Reply> answer(Request.ForMachine request) {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
+                case Request.ReadLog asked -> transport.loop().offload(() -> new Reply.Log(logs.read(asked)));
+                case Request.KeepLog copies -> transport.loop().offload(() -> {
+                    logs.keep(copies);
+                    return new Reply.Done();
+                });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
                 case Request.ReadBack asked ->
                     transport

@@ -1,4 +1,5 @@
 package idem.cluster.protocol;
+import idem.cluster.logs.LogPage;
 
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
@@ -47,6 +48,8 @@ public sealed interface Reply {
      * @param shortage why the node can't store something for a run, or empty
      */
     record Inspected(Vitals vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
+
+    record Log(LogPage page) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 

@@ -1,4 +1,6 @@
 package idem.cluster.protocol;
+import idem.verifier.logs.LogMessage;
+import idem.cluster.logs.LogPage;
 
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Extent;
@@ -93,6 +95,22 @@ public sealed interface Request {
 
     /** Asks a node how it is, and what its shards of some runs are doing. */
     record Inspect(List<Long> runs) implements ForMachine {}
+
+    /**
+     * Asks a node for what it has of a run's log.
+     *
+     * @param object whose messages are wanted, with its children's and its tasks'; empty for all
+     * @param cursor from the node's last answer, or 0
+     */
+    record ReadLog(String identity, String object, long cursor) implements ForMachine {
+        public boolean wants(LogMessage message) {
+            String author = message.author().object();
+            return object.isEmpty() || author.equals(object) || author.startsWith(object + "/");
+        }
+    }
+
+    /** Has a node keep copies of what a program has logged on another. */
+    record KeepLog(String identity, List<LogPage.Dated> messages) implements ForMachine {}
 
     /** Asks a node what its disk holds. */
     record Inventory() implements ForMachine {}

@@ -43,6 +43,9 @@ public final class Strand {
     /** The frames that {@link #resume} has not run yet. */
     private @Nullable Continuation outer;
 
+    /** The method that was last taken off {@link #outer}. */
+    private String resumed = "";
+
     private @Nullable Object calleeResult;
     private @Nullable Throwable calleeFailure;
 
@@ -153,14 +156,14 @@ public final class Strand {
     public @Nullable Object resume(Continuation continuation, ResumePoints program) {
         outer = continuation;
         while (!continuation.isEmpty()) {
-            String method = (String) Objects.requireNonNull(continuation.popReference());
-            var copy = program.find(method);
+            resumed = (String) Objects.requireNonNull(continuation.popReference());
+            var copy = program.find(resumed);
             int site = FrameHeader.site(continuation.popWord());
             try {
                 calleeResult = (Object) copy.invokeExact(this, site);
             } catch (Throwable thrown) {
                 requireProgramsOwn(thrown);
-                Backtraces.addCallers(thrown, () -> continuation.stackBeneath(method));
+                addCallers(thrown);
                 calleeFailure = thrown;
             }
             if (suspending) {
@@ -169,6 +172,14 @@ public final class Strand {
         }
         outer = null;
         return calleeOutcome();
+    }
+
+    /** Adds to an exception's stack the callers that are still suspended. */
+    public void addCallers(Throwable thrown) {
+        Continuation callers = outer;
+        if (callers != null) {
+            Backtraces.addCallers(thrown, () -> callers.stackBeneath(resumed));
+        }
     }
 
     /** Returns only if what a call into the program has thrown is the program's own exception, and not the machine's. */

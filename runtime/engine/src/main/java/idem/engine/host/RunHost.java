@@ -130,7 +130,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     /**
-     * Makes a host for a simulator.
+     * Makes a host with its own way to load the program.
      *
      * @param traceClock the same time as {@code nanoClock}, for readings that must not change what is being traced
      * @param loader loads its plan, so that hosts in one process can share the work

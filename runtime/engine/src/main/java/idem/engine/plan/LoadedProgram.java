@@ -1,4 +1,7 @@
 package idem.engine.plan;
+import idem.verifier.logs.LogMessage;
+import java.util.function.Consumer;
+import idem.engine.frames.Strand;
 
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Protocols;
@@ -29,11 +32,19 @@ public final class LoadedProgram implements Naming {
     private final Protocols protocols;
     private final ResumePoints resumePoints;
     private final GraphRules rules;
+    private final Consumer<LogMessage> log;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
 
+    /** Loads a program whose log is dropped. */
     public LoadedProgram(byte[] encodedPlan) {
+        this(encodedPlan, _ -> {});
+    }
+
+    /** Takes the port for its log, which any worker may call, and which must not block or throw. A replay repeats messages. */
+    public LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log) {
+        this.log = log;
         Plan plan = Plan.decode(encodedPlan);
         names = plan.names();
         classNames = plan.checked().keySet().stream().sorted().toList();
@@ -47,6 +58,14 @@ public final class LoadedProgram implements Naming {
         protocols = new Protocols(loader, plan.checked().keySet());
         resumePoints = new ResumePoints(loader);
         rules = new GraphRules(plan);
+    }
+
+    /** Passes on a message that the calling thread's program code has just written. */
+    public void log(LogMessage.Author author, long number, long request, String label, String text, @Nullable Throwable thrown) {
+        if (thrown != null) {
+            Strand.current().addCallers(thrown);
+        }
+        log.accept(LogMessage.of(author, number, request, label, text, thrown));
     }
 
     /** Returns the shard of an object. The wiring counts as living on the first, which is home to its futures. */

@@ -78,6 +78,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     long futures;
     long children;
     int identities;
+    long logged;
 
     @Nullable
     Set<String> published;

@@ -84,6 +84,7 @@ public final class PopulationImage {
         out.writeLong(object.futures);
         out.writeLong(object.children);
         out.writeInt(object.identities);
+        out.writeLong(object.logged);
         Set<String> published = object.published == null ? Set.of() : object.published;
         out.writeInt(published.size());
         published.forEach(out::writeString);
@@ -109,6 +110,7 @@ public final class PopulationImage {
         object.futures = in.readLong();
         object.children = in.readLong();
         object.identities = in.readInt();
+        object.logged = in.readLong();
         for (int left = in.readInt(); left > 0; left--) {
             object.publishes(in.readString());
         }

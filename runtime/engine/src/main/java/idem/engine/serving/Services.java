@@ -1,4 +1,5 @@
 package idem.engine.serving;
+import idem.verifier.logs.LogMessage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -148,6 +149,13 @@ public final class Services extends Activity {
             Strand.current().pollSoon();
         }
         return future;
+    }
+
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        ActiveObject object = running();
+        var author = LogMessage.Author.ofObject(object.id, object.name);
+        population.program().log(author, ++object.logged, object.served, label, text, thrown);
     }
 
     @Override

@@ -1,4 +1,7 @@
 package idem.engine.tasks;
+import idem.verifier.logs.LogMessage;
+import idem.engine.plan.LoadedProgram;
+import static java.util.Objects.requireNonNull;
 
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
@@ -27,6 +30,9 @@ class Task extends TaskActivity implements Comparable<Task> {
     @Nullable
     Trace trace;
 
+    /** Null until it first runs here. */
+    @Nullable LoadedProgram program;
+
     boolean awaited;
     boolean finished;
     long spentNs;
@@ -39,6 +45,13 @@ class Task extends TaskActivity implements Comparable<Task> {
         this.function = function;
         this.argument = argument;
         argumentWords = argument.length;
+    }
+
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        LoadedProgram loaded = requireNonNull(program);
+        var author = LogMessage.Author.ofTask(name.caller(), loaded.wiredName(name.caller()), name.number());
+        loaded.log(author, ++logged, 0, label, text, thrown);
     }
 
     /** Puts the older first. */

@@ -171,11 +171,13 @@ public final class TaskImage {
 
     private static void writeFrames(Task task, ImageWriter out) {
         out.writeInt(task.identities);
+        out.writeLong(task.logged);
         out.writeGraph(new @Nullable Object[] {task.frames, task.statics}, NO_EXTERNALS);
     }
 
     private static void readFrames(Task task, ImageReader in) {
         task.identities = in.readInt();
+        task.logged = in.readLong();
         Object[] root = (Object[]) requireNonNull(in.readGraph(NO_EXTERNALS));
         task.frames = (Continuation) root[0];
         task.statics = (Object[]) root[1];

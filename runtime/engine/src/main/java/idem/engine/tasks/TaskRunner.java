@@ -138,6 +138,7 @@ public final class TaskRunner implements Dispatcher {
     private int @Nullable [] run(Task task) {
         steps++;
         latestCaller = task.name.caller();
+        task.program = program;
         Activity.enter(task);
         Continuation frames = task.frames;
         task.frames = null;

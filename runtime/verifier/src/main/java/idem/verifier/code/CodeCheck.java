@@ -1,4 +1,5 @@
 package idem.verifier.code;
+import idem.verifier.rewrite.Slf4jBinding;
 
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
@@ -60,7 +61,7 @@ public final class CodeCheck {
     /** Does the same, and is told by internal name which other classes came as part of a library. */
     public static CheckedCode check(
             String entryClass, Function<String, byte @Nullable []> classBytes, Predicate<String> isPackedAsLibrary) {
-        CodeCheck check = new CodeCheck(classBytes);
+        CodeCheck check = new CodeCheck(new Slf4jBinding(classBytes));
         String entry = entryClass.replace('.', '/');
         try {
             check.run(entry, new Libraries(entry, isPackedAsLibrary));

@@ -26,13 +26,24 @@ public record Trace(
 
     /** Runs none of the program's code, so that asking for a trace changes nothing. */
     public static Trace of(ThrowSite site, Throwable thrown, RequestFailedException summary) {
+        return of(site, thrown, thrown instanceof RequestFailedException ? Exceptions.describePassively(thrown) : String.valueOf(summary.getMessage()));
+    }
+
+    /** Describes an exception that the program has caught, for its log. */
+    public static List<String> linesOf(Throwable thrown) {
+        Trace trace = of(ThrowSite.betweenRequests(0, "", 0, ""), thrown, Exceptions.describePassively(thrown));
+        List<String> lines = trace.lines();
+        trace.via.forEach(hop -> lines.add("which came from " + hop.describe()));
+        return lines;
+    }
+
+    private static Trace of(ThrowSite site, Throwable thrown, String heading) {
         List<Section> sections = new ArrayList<>();
         List<ThrowSite> via = List.of();
         List<String> enclosing = List.of();
         int framesLeft = MOST_FRAMES_IN_ALL;
         for (Backtraces.Link link : Backtraces.chainOf(thrown)) {
-            String text = sections.isEmpty() && !(thrown instanceof RequestFailedException)
-                    ? String.valueOf(summary.getMessage())
+            String text = sections.isEmpty() ? heading
                     : Exceptions.describePassively(link.thrown());
             List<String> frames = Backtraces.framesOf(link.thrown());
             List<String> shown = withoutTailOf(enclosing, frames, framesLeft);

@@ -1,4 +1,6 @@
 package idem.verifier.rewrite;
+import java.util.Locale;
+import org.objectweb.asm.tree.FieldInsnNode;
 
 import idem.verifier.classes.ClassFiles;
 import idem.verifier.classes.Hierarchy;
@@ -109,6 +111,7 @@ public final class Rewriter {
                     TypeInsnNode creation = (TypeInsnNode) instruction;
                     creation.desc = Calls.REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
                 }
+                case Opcodes.GETSTATIC -> replaceStandardStream((FieldInsnNode) instruction);
                 case Opcodes.INVOKEDYNAMIC -> {
                     InvokeDynamicInsnNode site = (InvokeDynamicInsnNode) instruction;
                     if (site.bsm.getOwner().equals("java/lang/runtime/ObjectMethods")) {
@@ -150,6 +153,13 @@ public final class Rewriter {
                 && copy.getOpcode() == Opcodes.DUP
                 && copy.getPrevious() instanceof TypeInsnNode creation
                 && creation.getOpcode() == Opcodes.NEW;
+    }
+
+    private static void replaceStandardStream(FieldInsnNode read) {
+        if (read.owner.equals("java/lang/System") && (read.name.equals("out") || read.name.equals("err"))) {
+            read.owner = Substitutes.RUNTIME + "Console";
+            read.name = read.name.toUpperCase(Locale.ROOT);
+        }
     }
 
     private static void compareByValue(MethodNode method, JumpInsnNode jump) {

@@ -1,4 +1,6 @@
 package idem.verifier.wiring;
+import idem.verifier.logs.LogMessage;
+import idem.verifier.logs.LogLines;
 
 import idem.api.Future;
 import idem.api.Merged;
@@ -21,6 +23,8 @@ final class WiringActivity extends WiredActivity {
     private final Findings findings;
     private final List<WiringRequest> requests = new ArrayList<>();
     final WiringStatics ownStatics;
+    private final LogLines printed = new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
+    private long logged;
     private long futures;
     private int identities;
     private boolean closed;
@@ -37,6 +41,7 @@ final class WiringActivity extends WiredActivity {
 
     void close() {
         closed = true;
+        printed.finish();
     }
 
     void requireOpen() {
@@ -106,6 +111,13 @@ final class WiringActivity extends WiredActivity {
         throw refuse(
                 "Idem.task is called during the wiring, when no object is active yet",
                 "call it in a request's method, or call the function itself");
+    }
+
+    /** The wiring runs in the user's own process, before there is a run to keep a log. */
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        var author = LogMessage.Author.ofObject(ObjectIds.WIRING, "the wiring");
+        printed.add(LogMessage.of(author, ++logged, 0, label, text, thrown));
     }
 
     @Override
