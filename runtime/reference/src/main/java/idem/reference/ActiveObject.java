@@ -1,5 +1,4 @@
 package idem.reference;
-import idem.verifier.logs.LogMessage;
 
 import idem.api.Future;
 import idem.api.Merged;
@@ -10,6 +9,7 @@ import idem.api.spi.Activity;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Route;

@@ -1,6 +1,6 @@
 package idem.reference;
-import idem.verifier.logs.LogMessage;
 
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;

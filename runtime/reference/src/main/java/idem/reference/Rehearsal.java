@@ -1,5 +1,4 @@
 package idem.reference;
-import idem.verifier.logs.LogLines;
 
 import idem.api.Input;
 import idem.api.Program;
@@ -7,6 +6,7 @@ import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.logs.LogLines;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.nio.charset.StandardCharsets;
@@ -51,7 +51,8 @@ public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
         NavigableMap<String, byte[]> results = new TreeMap<>();
         var lines = new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
         try {
-            return new Rehearsal(results, new Reference(checked).logging(lines::add).run(results::put));
+            return new Rehearsal(
+                    results, new Reference(checked).logging(lines::add).run(results::put));
         } finally {
             lines.finish();
         }
@@ -66,7 +67,9 @@ public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
         byte[] content = results.get(name);
         if (content == null) {
             throw new NoSuchElementException(name + " is not among the results " + results.keySet()
-                    + (outcome.succeeded() ? "" : "; the run failed:\n" + String.join("\n", outcome.reportWithTraces())));
+                    + (outcome.succeeded()
+                            ? ""
+                            : "; the run failed:\n" + String.join("\n", outcome.reportWithTraces())));
         }
         return new String(content, StandardCharsets.UTF_8);
     }

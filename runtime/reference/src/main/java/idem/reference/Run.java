@@ -1,9 +1,9 @@
 package idem.reference;
-import idem.verifier.logs.LogMessage;
 
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
@@ -61,8 +61,9 @@ final class Run {
             ResultSink results,
             OptionalLong perturbation,
             Map<Long, Consumer<Served>> tracers,
-            @Nullable Relief relief, Consumer<LogMessage> log) {
- this.log = log;
+            @Nullable Relief relief,
+            Consumer<LogMessage> log) {
+        this.log = log;
         this.motion = new Motion(relief);
         this.program = program;
         this.results = results;

@@ -1,10 +1,10 @@
 package idem.reference;
-import idem.verifier.logs.LogMessage;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
 import idem.api.spi.TaskActivity;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Route;
 import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;

@@ -1,5 +1,4 @@
 package idem.cluster.client;
-import java.util.function.Function;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Calls;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Puts one request to many nodes, a few at a time, since each may need a new connection. */
 final class Canvass {
@@ -29,7 +29,11 @@ final class Canvass {
 
     /** Does the same, with a request of its own for each node. */
     static <R extends Reply> Map<NodeRecord, R> ask(
-            Calls calls, List<NodeRecord> nodes, Function<NodeRecord, Request> request, Class<R> wanted, Duration timeout) {
+            Calls calls,
+            List<NodeRecord> nodes,
+            Function<NodeRecord, Request> request,
+            Class<R> wanted,
+            Duration timeout) {
         List<CompletableFuture<Reply>> replies = new ArrayList<>();
         List<CompletableFuture<Reply>> turns = new ArrayList<>();
         for (NodeRecord node : nodes) {

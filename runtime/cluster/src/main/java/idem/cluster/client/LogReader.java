@@ -20,7 +20,8 @@ public final class LogReader {
 
     private static final Comparator<Dated> BY_AUTHOR = Comparator.comparing(
                     Dated::message,
-                    Comparator.comparingLong((LogMessage message) -> message.author().id())
+                    Comparator.comparingLong(
+                                    (LogMessage message) -> message.author().id())
                             .thenComparingLong(message -> message.author().task())
                             .thenComparingLong(LogMessage::number))
             .thenComparingLong(Dated::timeMs);
@@ -65,7 +66,8 @@ public final class LogReader {
             long latest = latestNumbers.getOrDefault(message.author(), 0L);
             if (message.number() > latest) {
                 latestNumbers.put(message.author(), message.number());
-                boolean follows = !items.isEmpty() && items.getLast().message().author().equals(message.author());
+                boolean follows =
+                        !items.isEmpty() && items.getLast().message().author().equals(message.author());
                 long timeMs = follows ? Math.max(items.getLast().timeMs(), dated.timeMs()) : dated.timeMs();
                 items.add(new Item(timeMs, message.number() - latest - 1, message));
             }

@@ -18,9 +18,9 @@ final class LogBook {
     /** What a message takes in these tables, beside its strings. */
     private static final int OVERHEAD_BYTES = 256;
 
-    private static final Comparator<LogMessage> AS_WRITTEN =
-            Comparator.comparingLong((LogMessage message) -> message.author().task())
-                    .thenComparingLong(LogMessage::number);
+    private static final Comparator<LogMessage> AS_WRITTEN = Comparator.comparingLong(
+                    (LogMessage message) -> message.author().task())
+            .thenComparingLong(LogMessage::number);
 
     private record Entry(long serial, Dated dated, boolean isOwn) {}
 
@@ -49,13 +49,18 @@ final class LogBook {
     }
 
     static long bytesOf(LogMessage message) {
-        return OVERHEAD_BYTES + 2L * (message.text().length() + message.label().length() + message.author().object().length());
+        return OVERHEAD_BYTES
+                + 2L
+                        * (message.text().length()
+                                + message.label().length()
+                                + message.author().object().length());
     }
 
     /** Takes whether the message was written on this node. */
     synchronized void add(Dated dated, boolean isOwn) {
         LogMessage message = dated.message();
-        Share share = shares.computeIfAbsent(new Owner(message.author().id(), message.author().isTask()), _ -> new Share());
+        Share share = shares.computeIfAbsent(
+                new Owner(message.author().id(), message.author().isTask()), _ -> new Share());
         var entry = new Entry(serial + 1, dated, isOwn);
         if (share.entries.putIfAbsent(message, entry) == null) {
             bySerial.put(++serial, entry);

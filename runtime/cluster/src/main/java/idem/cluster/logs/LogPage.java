@@ -10,7 +10,10 @@ import java.util.List;
  * @param dropped how many messages the node has dropped, of those that were written there
  * @param cursor asks for what the node has added since
  */
-public record LogPage(@Tag(1) List<Dated> messages, @Tag(2) long dropped, @Tag(3) long cursor) {
+public record LogPage(
+        @Tag(1) List<Dated> messages,
+        @Tag(2) long dropped,
+        @Tag(3) long cursor) {
     /** A message, and when it was written by its node's wall clock. */
     public record Dated(@Tag(1) long timeMs, @Tag(2) LogMessage message) {}
 }

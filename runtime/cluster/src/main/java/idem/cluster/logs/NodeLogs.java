@@ -52,7 +52,12 @@ public final class NodeLogs {
 
     /** It uses {@code loop} only for timers, and offloads all else. */
     public NodeLogs(
-            Path folder, Address self, Supplier<Collection<NodeRecord>> nodes, Calls calls, Loop loop, LongSupplier wallClockMs) {
+            Path folder,
+            Address self,
+            Supplier<Collection<NodeRecord>> nodes,
+            Calls calls,
+            Loop loop,
+            LongSupplier wallClockMs) {
         this.folder = new LogFolder(folder, FOLDER_BYTES);
         this.self = self;
         this.nodes = nodes;
@@ -144,7 +149,9 @@ public final class NodeLogs {
             for (Address next : ring.subList(0, fresh.messages().isEmpty() ? 0 : Math.min(OTHER_COPIES, ring.size()))) {
                 var _ = calls.send(next, new Request.KeepLog(identity, fresh.messages()), Timeouts.ANSWER);
             }
-            return fresh.messages().stream().mapToLong(dated -> LogBook.bytesOf(dated.message())).sum();
+            return fresh.messages().stream()
+                    .mapToLong(dated -> LogBook.bytesOf(dated.message()))
+                    .sum();
         }
 
         private void closeLater() {
@@ -177,7 +184,8 @@ public final class NodeLogs {
             if (!isBusy.get() && isBusy.compareAndSet(false, true)) {
                 var _ = loop.offload(this::perform)
                         .whenComplete((bytes, _) -> loop.after(
-                                Duration.ofMillis(LEAST_GAP_MS + (bytes == null ? 0 : bytes / BYTES_PER_MS)), this::rested));
+                                Duration.ofMillis(LEAST_GAP_MS + (bytes == null ? 0 : bytes / BYTES_PER_MS)),
+                                this::rested));
             }
         }
 

@@ -1,10 +1,10 @@
 package idem.cluster.protocol;
-import idem.cluster.logs.LogPage;
 
 import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.insight.HostView;
@@ -88,14 +88,14 @@ public sealed interface Reply {
 
     record Located(List<Integer> holders) implements Reply {}
 
+    record Unreachable(List<String> names) implements Reply {}
+
     record Listed(RunListing run) implements Reply {}
 
     record IndexUpdates(List<IndexUpdate> updates) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(Era era, int disk) implements Reply {}
-
-    record PastHistories(List<DiskHistory> histories) implements Reply {}
 
     record Intact(List<String> hashes) implements Reply {}
 

@@ -1,21 +1,21 @@
 package idem.engine.plan;
-import idem.verifier.logs.LogMessage;
-import java.util.function.Consumer;
-import idem.engine.frames.Strand;
 
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Protocols;
 import idem.engine.calls.Values;
 import idem.engine.frames.ResumePoints;
+import idem.engine.frames.Strand;
 import idem.engine.trace.Naming;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,13 @@ public final class LoadedProgram implements Naming {
     }
 
     /** Passes on a message that the calling thread's program code has just written. */
-    public void log(LogMessage.Author author, long number, long request, String label, String text, @Nullable Throwable thrown) {
+    public void log(
+            LogMessage.Author author,
+            long number,
+            long request,
+            String label,
+            String text,
+            @Nullable Throwable thrown) {
         if (thrown != null) {
             Strand.current().addCallers(thrown);
         }

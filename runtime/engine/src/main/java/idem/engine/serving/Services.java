@@ -1,5 +1,4 @@
 package idem.engine.serving;
-import idem.verifier.logs.LogMessage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.protocol.Ordinal;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import java.util.Arrays;

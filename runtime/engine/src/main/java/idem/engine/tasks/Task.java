@@ -1,11 +1,12 @@
 package idem.engine.tasks;
-import idem.verifier.logs.LogMessage;
-import idem.engine.plan.LoadedProgram;
+
 import static java.util.Objects.requireNonNull;
 
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
 import idem.engine.futures.FutureName;
+import idem.engine.plan.LoadedProgram;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ class Task extends TaskActivity implements Comparable<Task> {
     Trace trace;
 
     /** Null until it first runs here. */
-    @Nullable LoadedProgram program;
+    @Nullable
+    LoadedProgram program;
 
     boolean awaited;
     boolean finished;

@@ -1,5 +1,4 @@
 package idem.verifier.code;
-import idem.verifier.rewrite.Slf4jBinding;
 
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
@@ -16,6 +15,7 @@ import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SendingLoops;
 import idem.verifier.rewrite.SharedReads;
+import idem.verifier.rewrite.Slf4jBinding;
 import idem.verifier.rewrite.StaticAccess;
 import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.rewrite.WaitGuards;

@@ -39,7 +39,8 @@ public final class LogLines {
         if (done < text.length()) {
             unfinished.put(
                     message.author(),
-                    new LogMessage(first.author(), message.number(), first.request(), first.label(), text.substring(done)));
+                    new LogMessage(
+                            first.author(), message.number(), first.request(), first.label(), text.substring(done)));
         }
     }
 

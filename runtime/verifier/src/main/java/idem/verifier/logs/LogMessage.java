@@ -26,7 +26,8 @@ public record LogMessage(
      *
      * @param task the number of the task's future, or -1 for the object itself
      */
-    public record Author(@Tag(1) long id, @Tag(2) String object, @Tag(3) long task) {
+    public record Author(
+            @Tag(1) long id, @Tag(2) String object, @Tag(3) long task) {
         public static Author ofObject(long id, String name) {
             return new Author(id, name, -1);
         }

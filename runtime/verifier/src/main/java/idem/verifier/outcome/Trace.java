@@ -26,7 +26,12 @@ public record Trace(
 
     /** Runs none of the program's code, so that asking for a trace changes nothing. */
     public static Trace of(ThrowSite site, Throwable thrown, RequestFailedException summary) {
-        return of(site, thrown, thrown instanceof RequestFailedException ? Exceptions.describePassively(thrown) : String.valueOf(summary.getMessage()));
+        return of(
+                site,
+                thrown,
+                thrown instanceof RequestFailedException
+                        ? Exceptions.describePassively(thrown)
+                        : String.valueOf(summary.getMessage()));
     }
 
     /** Describes an exception that the program has caught, for its log. */
@@ -43,8 +48,7 @@ public record Trace(
         List<String> enclosing = List.of();
         int framesLeft = MOST_FRAMES_IN_ALL;
         for (Backtraces.Link link : Backtraces.chainOf(thrown)) {
-            String text = sections.isEmpty() ? heading
-                    : Exceptions.describePassively(link.thrown());
+            String text = sections.isEmpty() ? heading : Exceptions.describePassively(link.thrown());
             List<String> frames = Backtraces.framesOf(link.thrown());
             List<String> shown = withoutTailOf(enclosing, frames, framesLeft);
             sections.add(new Section(link.role() + shorten(text), shown));

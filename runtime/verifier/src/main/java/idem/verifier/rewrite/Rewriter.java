@@ -1,10 +1,9 @@
 package idem.verifier.rewrite;
-import java.util.Locale;
-import org.objectweb.asm.tree.FieldInsnNode;
 
 import idem.verifier.classes.ClassFiles;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Libraries;
+import java.util.Locale;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.signature.SignatureReader;
@@ -12,6 +11,7 @@ import org.objectweb.asm.signature.SignatureVisitor;
 import org.objectweb.asm.signature.SignatureWriter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;

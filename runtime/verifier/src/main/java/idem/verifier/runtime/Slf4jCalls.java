@@ -7,7 +7,8 @@ public final class Slf4jCalls {
     private Slf4jCalls() {}
 
     /** A last argument that is an exception is logged with its stack, and fills no {@code {}}. */
-    public static void log(String level, String logger, @Nullable String pattern, @Nullable Object @Nullable [] arguments) {
+    public static void log(
+            String level, String logger, @Nullable String pattern, @Nullable Object @Nullable [] arguments) {
         @Nullable Object[] all = arguments == null ? new Object[0] : arguments;
         Throwable thrown = all.length > 0 && all[all.length - 1] instanceof Throwable last ? last : null;
         String text = fill(String.valueOf(pattern), all, thrown == null ? all.length : all.length - 1);

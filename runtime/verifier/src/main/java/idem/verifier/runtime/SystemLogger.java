@@ -38,8 +38,15 @@ record SystemLogger(String name) implements System.Logger {
     }
 
     @Override
-    public void log(Level level, @Nullable ResourceBundle none, @Nullable String pattern, @Nullable Object @Nullable ... arguments) {
-        write(level, pattern == null || arguments == null || arguments.length == 0 ? pattern : fill(pattern, arguments), null);
+    public void log(
+            Level level,
+            @Nullable ResourceBundle none,
+            @Nullable String pattern,
+            @Nullable Object @Nullable ... arguments) {
+        write(
+                level,
+                pattern == null || arguments == null || arguments.length == 0 ? pattern : fill(pattern, arguments),
+                null);
     }
 
     /** As in the JDK, a bad pattern is logged as it is. */

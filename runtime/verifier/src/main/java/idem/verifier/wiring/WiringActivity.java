@@ -1,11 +1,11 @@
 package idem.verifier.wiring;
-import idem.verifier.logs.LogMessage;
-import idem.verifier.logs.LogLines;
 
 import idem.api.Future;
 import idem.api.Merged;
 import idem.api.Sender;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.logs.LogLines;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiringFuture;
@@ -23,7 +23,8 @@ final class WiringActivity extends WiredActivity {
     private final Findings findings;
     private final List<WiringRequest> requests = new ArrayList<>();
     final WiringStatics ownStatics;
-    private final LogLines printed = new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
+    private final LogLines printed =
+            new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
     private long logged;
     private long futures;
     private int identities;
