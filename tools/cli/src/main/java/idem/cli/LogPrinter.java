@@ -56,8 +56,10 @@ final class LogPrinter {
     Json finish(LogReader reader, PrintWriter err) {
         finish();
         if (reader.dropped() > 0) {
-            Errors.warn(err, "the nodes dropped " + Units.count(reader.dropped())
-                    + " of this run's messages to keep its log small; `idem reference` prints them all");
+            Errors.warn(
+                    err,
+                    "the nodes dropped " + Units.count(reader.dropped())
+                            + " of this run's messages to keep its log small; `idem reference` prints them all");
         }
         if (reader.silentNodes() > 0) {
             Errors.warn(err, reader.silentNodes() + " of the nodes did not answer, so lines may be missing");
@@ -81,7 +83,9 @@ final class LogPrinter {
                         ? new Json()
                                 .put("time_ms", timeMs)
                                 .put("object", author.object())
-                                .put(author.isTask() ? "task" : "request", author.isTask() ? author.task() : message.request())
+                                .put(
+                                        author.isTask() ? "task" : "request",
+                                        author.isTask() ? author.task() : message.request())
                                 .put("label", message.label())
                                 .put("text", line)
                         : TIME.format(Instant.ofEpochMilli(timeMs)) + " "

@@ -1,5 +1,4 @@
 package idem.cli;
-import java.io.IOException;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
@@ -7,6 +6,7 @@ import idem.cluster.client.LogReader;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
+import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +33,9 @@ final class LogsCommand extends ClientCommand {
             description = "Show only this object's lines, with those of its children and its tasks.")
     private String object = "";
 
-    @Option(names = {"-f", "--follow"}, description = "Go on showing new lines until the run has stopped.")
+    @Option(
+            names = {"-f", "--follow"},
+            description = "Go on showing new lines until the run has stopped.")
     private boolean follow;
 
     @Override
@@ -55,7 +57,8 @@ final class LogsCommand extends ClientCommand {
         if (json.isWanted()) {
             json.print("", counts.put("run", found.id()).put("identity", found.identity()));
         } else if (printer.isEmpty()) {
-            stderr().println("the nodes have no lines of " + (object.isEmpty() ? "" : object + " in ") + "run " + found.id());
+            stderr().println("the nodes have no lines of " + (object.isEmpty() ? "" : object + " in ") + "run "
+                    + found.id());
         }
         return ExitCode.DONE;
     }

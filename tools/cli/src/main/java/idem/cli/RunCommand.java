@@ -1,8 +1,8 @@
 package idem.cli;
-import idem.cluster.client.ClusterException;
-import idem.cluster.client.LogReader;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.cluster.client.LogReader;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;

@@ -39,11 +39,15 @@ class LogsCommandTest {
         try (LocalCluster cluster = start(3)) {
             submit(cluster, ENDLESS, 20_000_000, "--detach");
             var followed = CompletableFuture.supplyAsync(() -> on(cluster, "logs", 1, "--follow"));
-            eventually(() -> assertThat(roundsOf(0, on(cluster, "logs", 1, "speaker-0"))).hasSizeGreaterThan(20));
-            String place = on(cluster, "status", 1, "--object", "speaker-0", "--json").out();
-            cluster.nodeAt(Address.parse(place.replaceFirst("(?s).*\"address\":\"([^\"]+).*", "$1"))).kill();
+            eventually(() ->
+                    assertThat(roundsOf(0, on(cluster, "logs", 1, "speaker-0"))).hasSizeGreaterThan(20));
+            String place =
+                    on(cluster, "status", 1, "--object", "speaker-0", "--json").out();
+            cluster.nodeAt(Address.parse(place.replaceFirst("(?s).*\"address\":\"([^\"]+).*", "$1")))
+                    .kill();
             int before = roundsOf(0, on(cluster, "logs", 1, "speaker-0")).size();
-            eventually(() -> assertThat(roundsOf(0, on(cluster, "logs", 1, "speaker-0"))).hasSizeGreaterThan(before + 20));
+            eventually(() ->
+                    assertThat(roundsOf(0, on(cluster, "logs", 1, "speaker-0"))).hasSizeGreaterThan(before + 20));
             assertThat(on(cluster, "cancel", 1).out()).contains("cancelled").doesNotContain("recoveries: 0");
             assertEachRoundOnce(followed.join(), before + 20);
 
@@ -72,8 +76,11 @@ class LogsCommandTest {
 
             assertThat(on(cluster, "logs", 1, "chair-3", "--json").out().lines())
                     .satisfiesExactly(
-                            line -> assertThat(line).contains("\"object\":\"chair-3\",\"request\":1,\"label\":\"stderr\""),
-                            line -> assertThat(line).startsWith("{\"lines\":1,\"missing\":0,\"dropped\":59").contains("\"run\":1"));
+                            line -> assertThat(line)
+                                    .contains("\"object\":\"chair-3\",\"request\":1,\"label\":\"stderr\""),
+                            line -> assertThat(line)
+                                    .startsWith("{\"lines\":1,\"missing\":0,\"dropped\":59")
+                                    .contains("\"run\":1"));
             assertThat(on(cluster, "logs", 1, "nobody").err()).contains("no lines of nobody in run 1");
         }
     }
@@ -82,7 +89,9 @@ class LogsCommandTest {
     void theReferenceAndARunOnThisMachinePrintTheLogAndVerifyDoesNot() {
         for (List<String> command : List.of(List.of("reference"), List.of("run", "--nodes", "1"), List.of("verify"))) {
             Path out = folder.resolve(command.contains("reference") ? "reference" : "run");
-            Invocation ran = Invocation.of(Stream.concat(command.stream(), Stream.of(jar, "--out", out, "--set", "rounds=2", "--set", "work=0")).toArray());
+            Invocation ran = Invocation.of(Stream.concat(
+                            command.stream(), Stream.of(jar, "--out", out, "--set", "rounds=2", "--set", "work=0"))
+                    .toArray());
             assertThat(ran.exitCode()).as(ran.err()).isZero();
             assertThat(ran.out()).doesNotContain("round");
             assertThat(ran.err().lines().filter(line -> line.matches("[\\d:.]{12} speaker-\\d #2: round 2")))
@@ -94,7 +103,9 @@ class LogsCommandTest {
         assertThat(roundsOf(0, logs)).hasSizeGreaterThanOrEqualTo(least);
         for (int speaker = 0; speaker < Talker.SPEAKERS; speaker++) {
             List<Integer> rounds = roundsOf(speaker, logs);
-            assertThat(rounds).isNotEmpty().isEqualTo(IntStream.rangeClosed(1, rounds.size()).boxed().toList());
+            assertThat(rounds)
+                    .isNotEmpty()
+                    .isEqualTo(IntStream.rangeClosed(1, rounds.size()).boxed().toList());
         }
     }
 
@@ -107,15 +118,22 @@ class LogsCommandTest {
     }
 
     private static LocalCluster start(int nodes) throws IOException, InterruptedException {
-        return LocalCluster.start(nodes, NodeOptions.sharing(nodes).withHeapMiB(128).withCores(1));
+        return LocalCluster.start(
+                nodes, NodeOptions.sharing(nodes).withHeapMiB(128).withCores(1));
     }
 
     private void submit(LocalCluster cluster, long rounds, long work, Object... more) {
-        var _ = on(cluster, Stream.concat(Stream.of("submit", jar, "--set", "rounds=" + rounds, "--set", "work=" + work), Stream.of(more)).toArray());
+        var _ = on(
+                cluster,
+                Stream.concat(
+                                Stream.of("submit", jar, "--set", "rounds=" + rounds, "--set", "work=" + work),
+                                Stream.of(more))
+                        .toArray());
     }
 
     private static Invocation on(LocalCluster cluster, Object... arguments) {
-        Invocation ran = Invocation.of(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.folder())).toArray());
+        Invocation ran = Invocation.of(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.folder()))
+                .toArray());
         assertThat(ran.exitCode()).as(ran.err()).isZero();
         return ran;
     }

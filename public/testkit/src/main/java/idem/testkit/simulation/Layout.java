@@ -1,14 +1,14 @@
 package idem.testkit.simulation;
-import idem.verifier.logs.LogMessage;
-import java.util.function.Consumer;
 
 import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.run.RunState;
+import idem.verifier.logs.LogMessage;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** A program cut into shards, as many schedules share it. */
 public final class Layout {
@@ -49,6 +49,7 @@ public final class Layout {
     }
 
     public LoadedProgram loadedOn(int node) {
-        return loaded.computeIfAbsent(node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message)));
+        return loaded.computeIfAbsent(
+                node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message)));
     }
 }

@@ -61,7 +61,8 @@ class LoggingTest {
         for (int i = 0; i < Facade.PATTERNS.size(); i++) {
             assertThat(lines.get(i))
                     .isEqualTo("clerk #1 INFO Facade: "
-                            + MessageFormatter.arrayFormat(Facade.PATTERNS.get(i), new Object[] {1, new int[] {2, 3}, null})
+                            + MessageFormatter.arrayFormat(
+                                            Facade.PATTERNS.get(i), new Object[] {1, new int[] {2, 3}, null})
                                     .getMessage());
         }
         assertThat(lines)
@@ -91,7 +92,8 @@ class LoggingTest {
     private static List<String> linesOfBoth(Class<? extends Program> program) {
         List<LogMessage> logged = onTheReference(program);
         var roundTrips = Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true));
-        assertThat(onTheEngine(Workload.sized(program).subject(), roundTrips, 1)).isEqualTo(logged);
+        assertThat(onTheEngine(Workload.sized(program).subject(), roundTrips, 1))
+                .isEqualTo(logged);
         List<String> lines = new ArrayList<>();
         var joiner = new LogLines((message, line) -> lines.add(LogLines.format(message, line)
                 .replace(LoggingTest.class.getName() + "$", "")
@@ -105,7 +107,8 @@ class LoggingTest {
     private static List<LogMessage> onTheReference(Class<? extends Program> program) {
         List<LogMessage> logged = Collections.synchronizedList(new ArrayList<>());
         var reference = new Reference(Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY));
-        assertThat(reference.logging(logged::add).run((_, _) -> {}).reportWithTraces()).isEmpty();
+        assertThat(reference.logging(logged::add).run((_, _) -> {}).reportWithTraces())
+                .isEmpty();
         return logged;
     }
 

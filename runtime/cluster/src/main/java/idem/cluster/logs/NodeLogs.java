@@ -36,7 +36,8 @@ public final class NodeLogs {
 
     private static final long LEAST_BOOK_BYTES = 256 << 10;
     private static final long MOST_BOOK_BYTES = 32 << 20;
-    private static final int HEAPS_PER_BOOKS = 64;
+    private static final int HEAP_FRACTION = 64;
+    private static final long MOST_UNANSWERED_BYTES = 4 << 20;
     private static final long LEAST_GAP_MS = 10;
     private static final long BYTES_PER_MS = 8 << 10;
     private static final Duration KEPT_IN_MEMORY = Duration.ofSeconds(30);
@@ -48,6 +49,7 @@ public final class NodeLogs {
     private final Loop loop;
     private final LongSupplier wallClockMs;
     private final Map<String, RunLog> open = new ConcurrentHashMap<>();
+    private final Map<Address, Long> unansweredBytes = new ConcurrentHashMap<>();
     private volatile Map<Long, String> running = Map.of();
 
     /** It uses {@code loop} only for timers, and offloads all else. */
@@ -100,8 +102,24 @@ public final class NodeLogs {
                 .toList();
     }
 
+    private List<Address> keepers() {
+        List<Address> ring = new ArrayList<>(liveNodes());
+        Collections.rotate(ring, -ring.indexOf(self));
+        ring.remove(self);
+        return ring.subList(0, Math.min(OTHER_COPIES, ring.size()));
+    }
+
+    /** A node that is slow to answer goes without, so that copies don't pile up on the way to it. */
+    private void send(Address keeper, Request.KeepLog copies, long bytes) {
+        if (unansweredBytes.getOrDefault(keeper, 0L) < MOST_UNANSWERED_BYTES) {
+            unansweredBytes.merge(keeper, bytes, Long::sum);
+            var _ = calls.send(keeper, copies, Timeouts.ANSWER)
+                    .whenComplete((_, _) -> unansweredBytes.merge(keeper, -bytes, Long::sum));
+        }
+    }
+
     private long bookBytes(int liveNodes) {
-        long ofHeap = Runtime.getRuntime().maxMemory() / HEAPS_PER_BOOKS / Math.max(1, open.size());
+        long ofHeap = Runtime.getRuntime().maxMemory() / HEAP_FRACTION / Math.max(1, open.size());
         return Math.clamp(Math.min(CLUSTER_BYTES / Math.max(1, liveNodes), ofHeap), LEAST_BOOK_BYTES, MOST_BOOK_BYTES);
     }
 
@@ -143,15 +161,13 @@ public final class NodeLogs {
         private long copy() {
             LogPage fresh = book.ownSince(copied);
             copied = fresh.cursor();
-            List<Address> ring = new ArrayList<>(liveNodes());
-            Collections.rotate(ring, -ring.indexOf(self));
-            ring.remove(self);
-            for (Address next : ring.subList(0, fresh.messages().isEmpty() ? 0 : Math.min(OTHER_COPIES, ring.size()))) {
-                var _ = calls.send(next, new Request.KeepLog(identity, fresh.messages()), Timeouts.ANSWER);
-            }
-            return fresh.messages().stream()
+            long bytes = fresh.messages().stream()
                     .mapToLong(dated -> LogBook.bytesOf(dated.message()))
                     .sum();
+            if (bytes > 0) {
+                keepers().forEach(keeper -> send(keeper, new Request.KeepLog(identity, fresh.messages()), bytes));
+            }
+            return bytes;
         }
 
         private void closeLater() {

@@ -1,8 +1,4 @@
 package idem.cluster.node;
-import idem.verifier.logs.LogMessage;
-import java.util.function.Consumer;
-import idem.engine.plan.LoadedProgram;
-import idem.cluster.logs.NodeLogs;
 
 import idem.cluster.consensus.SeatDisk;
 import idem.cluster.consensus.ratis.GrowthFile;
@@ -11,6 +7,7 @@ import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
+import idem.cluster.logs.NodeLogs;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -30,11 +27,13 @@ import idem.cluster.transport.Transport;
 import idem.engine.host.Backlogs;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.verifier.JvmSettings;
+import idem.verifier.logs.LogMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -46,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +194,16 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         Consumer<LogMessage> log = logs.sinkOf(run);
-        RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, System::nanoTime, limits, code -> new LoadedProgram(code, log));
+        RunHost host = new RunHost(
+                node,
+                plan,
+                network,
+                blobs,
+                share,
+                System::nanoTime,
+                System::nanoTime,
+                limits,
+                code -> new LoadedProgram(code, log));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -339,10 +348,11 @@ public final class Node implements AutoCloseable {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
                 case Request.ReadLog asked -> transport.loop().offload(() -> new Reply.Log(logs.read(asked)));
-                case Request.KeepLog copies -> transport.loop().offload(() -> {
-                    logs.keep(copies);
-                    return new Reply.Done();
-                });
+                case Request.KeepLog copies ->
+                    transport.loop().offload(() -> {
+                        logs.keep(copies);
+                        return new Reply.Done();
+                    });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
                 case Request.ReadBack asked ->
                     transport
