@@ -20,3 +20,15 @@ most loses its oldest (`LogBook`). A message that is dropped has still been form
 - `print` without a line feed would need a buffer for each object, in its checkpoint. Each call is a message instead, and the reader joins them (`LogLines`).
 - SLF4J finds its provider with a service loader, and its `Logger` is a class of the program's. `Slf4jBinding` replaces its factory, and generates a logger for the
   very interface in the jar. Both then go through the check.
+
+## Figures
+Four nodes with heaps of 1 GiB shared eight cores of a busy machine. Each program used SLF4J, with two arguments in a message.
+
+| program | `submit` | `logs` | lines shown | dropped, by the nodes' count |
+| --- | --- | --- | --- | --- |
+| 4 objects, 5 million messages each | 14.5 and 12.6 s | 2.4 s | 37,684 and 34,519 | 19,970,409 and 19,968,762 |
+| 40,000 objects, 3 each | 3.3 s | 2.7 s | 56,044 | 105,933 |
+| none | 3.2 s, as the first run | 1.4 s | 0 | 0 |
+
+So a message costs its object about 2.5 µs. In the second row the count is too high by 41,977, since other nodes still had copies of messages that their own node had dropped.
+The warning therefore says "up to". The gaps that are marked among an object's lines are exact.

@@ -58,7 +58,7 @@ final class LogPrinter {
         if (reader.dropped() > 0) {
             Errors.warn(
                     err,
-                    "the nodes dropped " + Units.count(reader.dropped())
+                    "the nodes dropped up to " + Units.count(reader.dropped())
                             + " of this run's messages to keep its log small; `idem reference` prints them all");
         }
         if (reader.silentNodes() > 0) {

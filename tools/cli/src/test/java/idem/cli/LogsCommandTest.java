@@ -72,7 +72,7 @@ class LogsCommandTest {
                     .contains("speaker-3 #50000: round 50000\n", "chair-3 #1 stderr: open")
                     .containsPattern("speaker-3 #\\d+ idem: messages dropped here: 9\\d,\\d{3}")
                     .doesNotContain("\u001b");
-            assertThat(logs.err()).containsPattern("the nodes dropped 59\\d,\\d{3} of this run's messages");
+            assertThat(logs.err()).containsPattern("the nodes dropped up to 59\\d,\\d{3} of this run's messages");
 
             assertThat(on(cluster, "logs", 1, "chair-3", "--json").out().lines())
                     .satisfiesExactly(

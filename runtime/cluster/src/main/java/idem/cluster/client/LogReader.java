@@ -76,7 +76,7 @@ public final class LogReader {
         return items;
     }
 
-    /** Counts the messages of all objects that the nodes have dropped to stay within their limit. A replay's count again. */
+    /** Counts the messages of all objects that the nodes have dropped to stay within their limit. It is an upper bound: a replay's count again, and a copy may remain. */
     public long dropped() {
         return droppedByDisk.values().stream().mapToLong(Long::longValue).sum();
     }
