@@ -42,6 +42,7 @@ final class LogsCommand extends ClientCommand {
     int call(ClusterClient client) throws IOException, InterruptedException {
         ClusterStatus status = cluster.checkedStatus(client, run, stderr());
         RunStatus found = run.find(status);
+        json.nameRun(found.id(), found.identity());
         LogReader reader = client.logOf(found.identity(), object);
         var printer = new LogPrinter(stdout(), json.isWanted());
         printer.addAll(reader.read(status.live()));
@@ -55,7 +56,7 @@ final class LogsCommand extends ClientCommand {
         }
         Json counts = printer.finish(reader, stderr());
         if (json.isWanted()) {
-            json.print("", counts.put("run", found.id()).put("identity", found.identity()));
+            json.print("", counts);
         } else if (printer.isEmpty()) {
             stderr().println("the nodes have no lines of " + (object.isEmpty() ? "" : object + " in ") + "run "
                     + found.id());

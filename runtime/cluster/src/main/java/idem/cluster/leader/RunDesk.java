@@ -32,6 +32,8 @@ final class RunDesk {
 
     private final Term term;
     private final AwakeClock clock;
+    private final SeatKeeper seats;
+    private final RunQueue queue;
     private final Coordinators coordinators;
     private final Custody custody;
     private final Confirmations confirmations;
@@ -44,6 +46,8 @@ final class RunDesk {
     RunDesk(
             Term term,
             AwakeClock clock,
+            SeatKeeper seats,
+            RunQueue queue,
             Coordinators coordinators,
             Custody custody,
             Confirmations confirmations,
@@ -53,6 +57,8 @@ final class RunDesk {
         this.custody = custody;
         this.term = term;
         this.clock = clock;
+        this.seats = seats;
+        this.queue = queue;
         this.coordinators = coordinators;
     }
 
@@ -63,7 +69,7 @@ final class RunDesk {
                     new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
         }
         // A run that the ledger has stays accepted, whatever has become of its blobs.
-        if (term.ledger().runWithIdentity(submit.identity()).isPresent()) {
+        if (term.ledger().runFor(submit.identity(), submit.origin()).isPresent()) {
             return accept(submit, List.of());
         }
         List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().lastingBlobs().stream())
@@ -86,9 +92,23 @@ final class RunDesk {
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
         return custody.name(
                         blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
-                .<Reply>thenApply(ledger -> new Reply.Submitted(
-                        ledger.runWithIdentity(submit.identity()).orElseThrow().id()))
+                .thenApply(ledger -> replyTo(
+                        submit,
+                        ledger.runFor(submit.identity(), submit.origin()).orElseThrow()))
                 .exceptionallyCompose(RunDesk::explain);
+    }
+
+    /** The run may be that of an earlier submission with the same key. */
+    private static Reply replyTo(Request.Submit submit, RunRecord run) {
+        Origin asked = submit.origin();
+        Origin known = run.origin();
+        boolean sameCode = known.codeSha256().equals(asked.codeSha256());
+        boolean sameInput = known.inputs().sha256().equals(asked.inputs().sha256());
+        return run.identity().equals(submit.identity()) || (sameCode && sameInput)
+                ? new Reply.Submitted(run.id())
+                : new Reply.KeyTaken(
+                        "the key " + asked.booking().key() + " belongs to run " + run.id() + ", which has another "
+                                + (sameCode ? "input" : "program") + "; give this run a key of its own");
     }
 
     private static CompletableFuture<Reply> explain(Throwable failure) {
@@ -142,13 +162,15 @@ final class RunDesk {
                 state.recoveries(),
                 state.course().rollbacks(),
                 state.committedEpoch(),
-                run.isRunning() ? coordinators.progress(run.id()) : Progress.NONE,
-                run.isRunning() ? coordinators.holdup(run.id()) : "",
+                run.isAdmitted() ? coordinators.progress(run.id()) : Progress.NONE,
+                run.isAdmitted() ? coordinators.holdup(run.id()) : "",
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
                 IntStream.range(0, state.course().shards().size())
                         .mapToObj(state::ownerOf)
-                        .toList());
+                        .toList(),
+                queue.placeOf(run, ledger),
+                run.ticket().attempt());
     }
 
     void close() {
@@ -171,7 +193,7 @@ final class RunDesk {
                         .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
                         .toList();
-        var reply = new Reply.Watched(status(run, ledger), news);
+        var reply = new Reply.Watched(status(run, ledger), news, seats.addresses());
         var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
         return true;
     }
