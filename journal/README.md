@@ -9,6 +9,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
+- [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
 - [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check

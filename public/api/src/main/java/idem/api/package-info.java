@@ -4,7 +4,8 @@
  * <p>An active object is a class behind an interface whose abstract methods return {@code void} or {@link
  * idem.api.Future}. A {@link idem.api.Program} creates the objects and hands them references to each other. Calling a
  * reference sends a request and returns at once; each object serves one request at a time. An interface's default
- * methods are conveniences that run in the caller.
+ * methods are conveniences that run in the caller. A {@link idem.api.Group} calls many objects alike, and its {@link
+ * idem.api.Replies} are combined in a fixed order.
  *
  * <h2>Values</h2>
  *

@@ -1,10 +1,14 @@
 package idem.verifier;
 
 import idem.api.Program;
+import idem.verifier.classes.ApiLibrary;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Defines a program's classes from the bytes that the check returned. Beyond those, it sees only the JDK, the API and
@@ -43,8 +47,18 @@ public class ProgramLoader extends ClassLoader {
     /** Tells whether a class always comes from the JDK or from Idem, whatever a program's jar holds. */
     public static boolean isProvided(String binaryName) {
         return binaryName.startsWith("java.")
-                || SHARED.stream().anyMatch(binaryName::startsWith)
+                || (SHARED.stream().anyMatch(binaryName::startsWith) && !ApiLibrary.contains(binaryName))
                 || JDK_PACKAGES.contains(binaryName.substring(0, Math.max(0, binaryName.lastIndexOf('.'))));
+    }
+
+    /** Returns the name of the source file that one of the program's classes was compiled from, or the empty string. */
+    public final String sourceOf(Class<?> type) {
+        var node = new ClassNode();
+        byte[] classFile = classes.get(type.getName());
+        if (classFile != null) {
+            new ClassReader(classFile).accept(node, ClassReader.SKIP_CODE);
+        }
+        return Objects.requireNonNullElse(node.sourceFile, "");
     }
 
     /** Defines a generated class beside the program's own, with access to the package that it is named in. */

@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import idem.api.Program;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.Originals;
 import java.io.IOException;
 import java.io.InputStream;
@@ -100,6 +101,9 @@ public final class ProgramSource {
      * @param name with dots or slashes between packages
      */
     public byte @Nullable [] classFile(String name) {
+        if (ApiLibrary.contains(name)) {
+            return ApiLibrary.classFile(name);
+        }
         return ProgramLoader.isProvided(name.replace('/', '.'))
                 ? null
                 : read.computeIfAbsent(name.replace('.', '/') + ".class", classFilesByPath);

@@ -52,7 +52,7 @@ public final class Hierarchy {
         return name.startsWith("java/")
                 || name.startsWith("jdk/")
                 || name.startsWith("sun/")
-                || name.startsWith("idem/api/")
+                || (name.startsWith("idem/api/") && !ApiLibrary.contains(name))
                 || name.startsWith("idem/verifier/runtime/");
     }
 

@@ -41,7 +41,7 @@ public final class Libraries {
     /** {@return whether the class is outside the packages of the platform and of the program's entry} */
     public boolean isElsewhere(String name) {
         boolean isOwn = name.indexOf('/') < 0 || (!ownRoot.isEmpty() && name.startsWith(ownRoot));
-        return !isOwn && !Hierarchy.isPlatform(name);
+        return !isOwn && !Hierarchy.isPlatform(name) && !ApiLibrary.contains(name);
     }
 
     /** {@return whether the class belongs to a library whose static state is known to be only constants and caches} */

@@ -1,6 +1,7 @@
 package idem.verifier.graph;
 
 import idem.api.Future;
+import idem.api.Group;
 import idem.api.Merged;
 import idem.api.Publisher;
 import idem.api.Selective;
@@ -136,17 +137,29 @@ public final class Interfaces {
 
     void refuseValue(String role, ValueTypes.Flaw flaw, String location) {
         Type culprit = flaw.culprit();
-        boolean leak = culprit instanceof Class<?> type && (type == Publisher.class || looksActive(type));
-        refusals.add(
-                new Refusal(
-                        leak ? RefusalCode.LEAKED_REFERENCE : RefusalCode.NOT_A_VALUE,
-                        location,
-                        role + " can carry a " + culprit.getTypeName() + ", which is not a value",
-                        flaw.path(),
-                        leak
-                                ? "hand references and publishers to constructors in the wiring, where the check sees them"
-                                : "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
-                                        + " arrays, List, Set, Map, Optional and Future of them, with every type argument given"));
+        boolean leak = culprit instanceof Class<?> type
+                && (type == Publisher.class || type.getName().equals(Group.class.getName()) || looksActive(type));
+        refusals.add(new Refusal(
+                leak ? RefusalCode.LEAKED_REFERENCE : RefusalCode.NOT_A_VALUE,
+                location,
+                role + " can carry a " + culprit.getTypeName() + ", which is not a value",
+                flaw.path(),
+                leak
+                        ? "hand references and publishers to constructors in the wiring, where the check sees them"
+                        : adviceOn(culprit)));
+    }
+
+    private static String adviceOn(Type culprit) {
+        if (culprit instanceof Class<?> type
+                && !type.isRecord()
+                && Modifier.isFinal(type.getModifiers())
+                && type.getClassLoader() instanceof ProgramLoader loader
+                && loader.sourceOf(type).endsWith(".kt")) {
+            return "make " + type.getSimpleName()
+                    + " a data class of vals with @JvmRecord, and compile it for JVM 17 or later";
+        }
+        return "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
+                + " arrays, List, Set, Map, Optional and Future of them, with every type argument given";
     }
 
     void refuse(RefusalCode code, String location, String problem, String advice) {
