@@ -13,4 +13,5 @@ since nothing can wait under a frame of the JDK's. Nor can anything wait under a
 
 `Replies` is a record of futures, so it is a value with no rule of its own. `reduce` folds from the left, and is not a tree, so that it gives the bits of the loop that it replaces.
 
-**Limit.** A wait that the check refuses, such as `reduce` inside a stream, is located in `Replies.java`. The chain of calls beneath it shows the user's line.
+**A first trial,** from Kotlin, gave a refusal at `Group.java:45`, since that was now the innermost line of program code. Failures and waits would have been at `Replies.java` too.
+So every location passes over the two classes. A stack still shows them.

@@ -53,13 +53,24 @@ class GroupTest {
         assertRefused(ReducesInAStream.class, RefusalCode.CANNOT_WAIT);
     }
 
+    @Test
+    void aFailureOrAWaitIsLocatedInTheProgramsOwnCode() {
+        Subject subject = Workload.sized(Unlucky.class).subject();
+        assertThat(subject.outcome().report())
+                .satisfiesExactly(
+                        line -> assertThat(line).startsWith("failing halted in run at GroupTest.java:"),
+                        line -> assertThat(line).startsWith("stuck waits at GroupTest.java:"));
+        assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
+    }
+
     private static void assertRefused(Class<? extends Program> program, RefusalCode code) {
         assertThatThrownBy(() -> Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY))
-                .isInstanceOfSatisfying(
-                        RefusedException.class,
-                        refused -> assertThat(refused.refusals())
-                                .map(Refusal::code)
-                                .containsOnly(code));
+                .isInstanceOfSatisfying(RefusedException.class, refused -> {
+                    assertThat(refused.refusals()).map(Refusal::code).containsOnly(code);
+                    assertThat(refused.refusals())
+                            .map(Refusal::location)
+                            .allMatch(at -> at.startsWith("GroupTest.java:"));
+                });
     }
 
     public interface Losses {
@@ -138,6 +149,25 @@ class GroupTest {
             } catch (RequestFailedException e) {
                 return e.detail();
             }
+        }
+    }
+
+    public static final class Unlucky implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Group<Losses> contracts = Group.create(wiring, "contract", Losses.class, 4, Contract::new);
+            wiring.create(
+                            "failing",
+                            Runner.class,
+                            () -> contracts.call(contract -> contract.loss(-1)).toList())
+                    .run();
+            var _ = wiring.create(
+                            "stuck",
+                            Square.class,
+                            () -> Future.of(Group.of(List.of(Idem.self(Square.class)))
+                                    .call(Square::get)
+                                    .reduce(0.0, Double::sum)))
+                    .get();
         }
     }
 

@@ -1,5 +1,6 @@
 package idem.engine.frames;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.outcome.Backtraces;
 import idem.verifier.runtime.Exceptions;
 import idem.verifier.suspension.FrameHeader;
@@ -35,23 +36,32 @@ public final class Continuation {
         references = new Object[referenceCapacity];
     }
 
-    /** {@return where the innermost frame stopped, such as {@code Book.java:12}, or the empty string} */
+    /** {@return where the innermost frame of the program's own stopped, such as {@code Book.java:12}, or the empty string} */
     public String location() {
-        String method = (String) Objects.requireNonNull(references[referenceCount - 1]);
-        return Exceptions.location(ResumePoints.sourceFile(method), FrameHeader.line(words[wordCount - 1]));
+        // The API's classes don't call each other while they send or wait.
+        List<StackTraceElement> frames = innermost(2);
+        StackTraceElement frame =
+                ApiLibrary.contains(frames.getFirst().getClassName()) ? frames.getLast() : frames.getFirst();
+        return Exceptions.location(String.valueOf(frame.getFileName()), frame.getLineNumber());
     }
 
     /** Lists {@code resumed}, whose frame has just been taken off, and then the innermost of these frames. */
     List<StackTraceElement> stackBeneath(String resumed) {
-        List<StackTraceElement> stack = new ArrayList<>(List.of(element(resumed, 0)));
-        for (int word = wordCount - 1, reference = referenceCount - 1;
-                word >= 0 && stack.size() <= Backtraces.MOST_FRAMES; ) {
+        List<StackTraceElement> stack = innermost(Backtraces.MOST_FRAMES);
+        stack.addFirst(element(resumed, 0));
+        return stack;
+    }
+
+    private List<StackTraceElement> innermost(int most) {
+        List<StackTraceElement> frames = new ArrayList<>();
+        int reference = referenceCount - 1;
+        for (int word = wordCount - 1; word >= 0 && frames.size() < most; ) {
             long header = words[word];
-            stack.add(element((String) Objects.requireNonNull(references[reference]), FrameHeader.line(header)));
+            frames.add(element((String) Objects.requireNonNull(references[reference]), FrameHeader.line(header)));
             word -= 1 + FrameHeader.primitives(header);
             reference -= 1 + FrameHeader.references(header);
         }
-        return stack;
+        return frames;
     }
 
     private static StackTraceElement element(String method, int line) {

@@ -21,10 +21,6 @@ public final class ResumePoints {
         this.program = program;
     }
 
-    static String sourceFile(String name) {
-        return ResumeCopy.parts(name)[2];
-    }
-
     MethodHandle find(String name) {
         MethodHandle known = copies.get(name);
         return known != null ? known : copies.computeIfAbsent(name, this::link);

@@ -1,5 +1,6 @@
 package idem.verifier.flow;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
@@ -27,7 +28,16 @@ final class Waits {
     /** Why a method's callers can't be suspended, and what to write instead. */
     private record Barrier(@Nullable Site cause, String where, String advice) {}
 
-    private record Path(Site top, @Nullable Path rest) {}
+    private record Path(Site top, @Nullable Path rest) {
+        /** Returns the wait itself, or the call of the API's method that has it. */
+        Site innermostOwn() {
+            Site own = top;
+            for (Path at = rest; at != null; at = at.rest) {
+                own = ApiLibrary.contains(at.top.method().owner().name) ? own : at.top;
+            }
+            return own;
+        }
+    }
 
     private final CallGraph graph;
     private final Findings findings;
@@ -81,7 +91,8 @@ final class Waits {
                     chain.add(at.top.toString());
                 }
                 String problem = called + " waits inside " + barrier.where + ", where it can't be suspended";
-                findings.add(new Refusal(RefusalCode.CANNOT_WAIT, wait.location(), problem, chain, barrier.advice));
+                findings.add(new Refusal(
+                        RefusalCode.CANNOT_WAIT, path.innermostOwn().location(), problem, chain, barrier.advice));
                 continue;
             }
             for (Site caller : callers.getOrDefault(method, List.of())) {

@@ -2,6 +2,7 @@ package idem.verifier.runtime;
 
 import idem.api.RequestFailedException;
 import idem.verifier.ProgramLoader;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class Exceptions {
             if (servesOnTop(frame)) {
                 break;
             } else if (!isIdems(frame)
+                    && !ApiLibrary.contains(frame.getClassName())
                     && frame.getModuleName() == null
                     && frame.getFileName() != null
                     && frame.getLineNumber() > 0) {

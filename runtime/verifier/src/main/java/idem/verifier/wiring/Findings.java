@@ -1,6 +1,7 @@
 package idem.verifier.wiring;
 
 import idem.verifier.ProgramLoader;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Findings {
     }
 
     private static boolean isProgramCode(StackWalker.StackFrame frame) {
-        return frame.getDeclaringClass().getClassLoader() instanceof ProgramLoader;
+        return frame.getDeclaringClass().getClassLoader() instanceof ProgramLoader
+                && !ApiLibrary.contains(frame.getClassName());
     }
 }
