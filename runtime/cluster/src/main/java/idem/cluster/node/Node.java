@@ -7,6 +7,7 @@ import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.SeatFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Applicant;
+import idem.cluster.logs.NodeLogs;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -26,11 +27,13 @@ import idem.cluster.transport.Transport;
 import idem.engine.host.Backlogs;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.verifier.JvmSettings;
+import idem.verifier.logs.LogMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -42,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,7 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final NodeLogs logs;
 
     private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
@@ -126,6 +131,13 @@ public final class Node implements AutoCloseable {
         var machine = new RealMachine(new SeatFolders(
                 data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
         member = new ClusterMember(settings.config(), who, transport, machine);
+        logs = new NodeLogs(
+                settings.data().resolve("program-logs"),
+                settings.address(),
+                () -> member.membership().directory().records(),
+                new Calls(transport),
+                transport.loop(),
+                System::currentTimeMillis);
         watchdog = new Watchdog(
                 settings,
                 data,
@@ -182,7 +194,17 @@ public final class Node implements AutoCloseable {
         RunWorkers share = workers.share();
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
-        RunHost host = new RunHost(node, plan, network, blobs, share, System::nanoTime, limits);
+        Consumer<LogMessage> log = logs.sinkOf(run);
+        RunHost host = new RunHost(
+                node,
+                plan,
+                network,
+                blobs,
+                share,
+                System::nanoTime,
+                System::nanoTime,
+                limits,
+                code -> new LoadedProgram(code, log));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -281,6 +303,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void viewed(View view) {
             notes.votersAre(view.voters());
+            logs.viewed(view);
         }
 
         @Override
@@ -325,6 +348,12 @@ public final class Node implements AutoCloseable {
         public CompletableFuture<Reply> answer(Request.ForMachine request) {
             return switch (request) {
                 case Request.Inspect inspect -> transport.loop().offload(() -> inspect(inspect.runs()));
+                case Request.ReadLog asked -> transport.loop().offload(() -> new Reply.Log(logs.read(asked)));
+                case Request.KeepLog copies ->
+                    transport.loop().offload(() -> {
+                        logs.keep(copies);
+                        return new Reply.Done();
+                    });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
                 case Request.ReadBack asked ->
                     transport

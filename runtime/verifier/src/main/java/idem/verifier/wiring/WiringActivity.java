@@ -4,6 +4,8 @@ import idem.api.Future;
 import idem.api.Merged;
 import idem.api.Sender;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.logs.LogLines;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiringFuture;
@@ -21,6 +23,9 @@ final class WiringActivity extends WiredActivity {
     private final Findings findings;
     private final List<WiringRequest> requests = new ArrayList<>();
     final WiringStatics ownStatics;
+    private final LogLines printed =
+            new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
+    private long logged;
     private long futures;
     private int identities;
     private boolean closed;
@@ -37,6 +42,7 @@ final class WiringActivity extends WiredActivity {
 
     void close() {
         closed = true;
+        printed.finish();
     }
 
     void requireOpen() {
@@ -106,6 +112,13 @@ final class WiringActivity extends WiredActivity {
         throw refuse(
                 "Idem.task is called during the wiring, when no object is active yet",
                 "call it in a request's method, or call the function itself");
+    }
+
+    /** The wiring runs in the user's own process, before there is a run to keep a log. */
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        var author = LogMessage.Author.ofObject(ObjectIds.WIRING, "the wiring");
+        printed.add(LogMessage.of(author, ++logged, 0, label, text, thrown));
     }
 
     @Override
