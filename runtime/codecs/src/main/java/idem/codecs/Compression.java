@@ -4,6 +4,7 @@ import com.jcraft.jzlib.Deflater;
 import com.jcraft.jzlib.JZlib;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyCompressor;
+import io.airlift.compress.snappy.SnappyDecompressor;
 import io.airlift.compress.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -33,7 +34,7 @@ final class Compression {
         byte[] content = new byte[length];
         int size = packed.length - start;
         int unpacked = switch (codec) {
-            case SNAPPY -> Snappy.unpack(packed, start, content);
+            case SNAPPY -> new SnappyDecompressor().decompress(packed, start, size, content, 0, length);
             case ZSTD -> new ZstdDecompressor().decompress(packed, start, size, content, 0, length);
             case LZ4_RAW -> new Lz4Decompressor().decompress(packed, start, size, content, 0, length);
             case GZIP -> gunzip(new ByteArrayInputStream(packed, start, size), content);
