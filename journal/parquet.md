@@ -38,7 +38,9 @@ Milliseconds for 20 million rows in Snappy, from `bench/tables/run`. The machine
 | a Snappy decoder of our own | 243 | | 302 | |
 | that decoder with its checks, and the previous page's arrays reused | 222 | 105 | 372 | 167 |
 
-The library's Snappy took over half of the samples for ids, so it was replaced for reading. The gain on decimals did not hold up in later runs. The library's decoder for
+The library's Snappy took over half of the samples for ids, so commit 59c33ec3 replaced it for reading. It was taken out again: the gain on decimals did not hold up, and
+with the library and reused arrays `numbers` takes 371, 103, 388 and 191, which is about twice DuckDB's time at worst.
+The library's decoder for
 runs of indexes was never timed: it takes a call for each value. Zstandard is still the library's, and is where the target of twice DuckDB's time is missed, by up to 3.8 times.
 A native decoder is the next thing to try there, since reading has only one right answer.
 
