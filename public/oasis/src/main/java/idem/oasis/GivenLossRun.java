@@ -6,7 +6,8 @@ import idem.oasis.financial.Calculator;
 import idem.oasis.financial.Programme;
 import idem.oasis.model.Items;
 import idem.oasis.model.Losses;
-import idem.oasis.reports.Table;
+import idem.oasis.reports.CsvResult;
+import idem.oasis.reports.ResultTable;
 import idem.oasis.tables.Folder;
 import idem.oasis.tables.Rows;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public final class GivenLossRun {
                 .withReinsurance(folder, Programme.reinsuranceDirectories(folder, ModelRun.PORTFOLIO));
         Map<Long, Integer> positions = Items.positions(items.ids());
         Map<Trial, Map<Integer, Double>> trials = new LinkedHashMap<>();
-        Rows rows = folder.openText(LOSSES, "event_id").filled();
+        Rows rows = folder.openHeaded(LOSSES, "event_id").filled();
         boolean numbered = rows.has(TRIAL);
         while (rows.next()) {
             Trial trial = new Trial(rows.longInteger("event_id"), numbered ? rows.longInteger(TRIAL) : 0);
@@ -66,8 +67,8 @@ public final class GivenLossRun {
                         calculators.isEmpty() ? given : calculators.getLast().outputs()));
             }
             String header = "event_id,output_id,loss" + (numbered ? "," + TRIAL : "");
-            Table insured = new Table(header);
-            Table net = new Table(header);
+            ResultTable insured = new CsvResult(header);
+            ResultTable net = new CsvResult(header);
             for (Map.Entry<Trial, Map<Integer, Double>> trial : trials.entrySet()) {
                 given.resize(trial.getValue().size());
                 int row = 0;
@@ -96,7 +97,7 @@ public final class GivenLossRun {
             }
         }
 
-        private void write(Table table, Trial trial, Programme programme, Losses losses) {
+        private void write(ResultTable table, Trial trial, Programme programme, Losses losses) {
             Map<Long, Double> byOutput = new TreeMap<>();
             for (int row = 0; row < losses.rows(); row++) {
                 if (losses.values()[row] > 0) {

@@ -75,6 +75,8 @@ final class ModelRun {
         Vulnerabilities vulnerabilities =
                 new Vulnerabilities(folder, model, model + settings.variantOf("vulnerability"), true);
         Items items = Items.read(folder, PORTFOLIO, true, vulnerabilities::knows);
+        requireInts(table("events"), "event_id", eventIds);
+        requireInts(PORTFOLIO + "items", "item_id", items.ids());
         Portfolio portfolio = Portfolio.read(folder, PORTFOLIO, items, vulnerabilities, true);
         List<String> directories = programmeDirectories();
         List<Programme> programmes = directories.isEmpty()
@@ -148,7 +150,7 @@ final class ModelRun {
                 ? SummarySet.read(folder, table, request.setId(), stage, ids)
                 : SummarySet.whole(stage, ids.length);
         return stage < 2 && request.wants("elt_sample") && folder.has(prefix + "_summary_map")
-                ? set.withRisks(folder.openText(prefix + "_summary_map", "loc_id"), ids)
+                ? set.withRisks(folder.openHeaded(prefix + "_summary_map", "loc_id"), ids)
                 : set;
     }
 
@@ -191,6 +193,15 @@ final class ModelRun {
             quantiles.add(rows.number("quantile", 1));
         }
         return quantiles.stream().mapToDouble(Double::doubleValue).toArray();
+    }
+
+    private static void requireInts(String table, String column, long[] ids) {
+        for (long id : ids) {
+            if (id != (int) id) {
+                throw new InvalidInputException(
+                        table, column + " " + id + " does not fit in the 32 bits of Oasis's results");
+            }
+        }
     }
 
     private static String name(AnalysisSettings.Request request) {

@@ -3,6 +3,10 @@ package idem.oasis;
 import static idem.oasis.OasisFolder.binary;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Column;
+import idem.api.InputFile;
+import idem.api.Table;
+import idem.api.TableWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -124,6 +128,20 @@ class ReportsTest {
         OasisFolder.Results fromText = folder.run();
         useBinaryForms();
         assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(fromText.files());
+    }
+
+    @Test
+    void tablesAndResultsMayBeParquet() throws Exception {
+        folder.files.remove("input/coverages.csv");
+        TableWriter coverages = TableWriter.of("coverages.parquet", Column.int32("coverage_id"), Column.float32("tiv"));
+        coverages.add(1).add(1000).endRow();
+        coverages.add(2).add(3000).endRow();
+        folder.files.put("input/coverages.parquet", coverages.finish());
+        ask("\"ord_output\": {\"alt_period\": true, \"parquet_format\": true}");
+        Table average = Table.open(InputFile.of("palt.parquet", folder.run().bytes("gul_S1_palt.parquet")));
+        assertThat(average.columns()).containsExactly("SummaryId", "SampleType", "MeanLoss", "SDLoss");
+        assertThat(average.texts("SampleType")).containsExactly("1", "2");
+        assertThat(average.numbers("SDLoss")).containsExactly(750, (float) 744.023809);
     }
 
     @Test

@@ -56,13 +56,13 @@ public final class Footprint {
         } else if (folder.takes(table, ".bin.z")) {
             footprint.readIndexed(folder, table, ".z");
         } else {
-            footprint.readText(folder.openText(table, "event_id").filled());
+            footprint.readHeaded(folder.openHeaded(table, "event_id").filled());
         }
         footprint.hazards.sort(Comparator.comparingInt(Hazard::event));
         return footprint.hazards;
     }
 
-    private void readText(Rows rows) {
+    private void readHeaded(Rows rows) {
         String intensity = rows.either("intensity_bin_id", "intensity_bin_index");
         Distributions distributions = new Distributions(rows, "event_id", "areaperil_id", intensity);
         while (rows.next()) {

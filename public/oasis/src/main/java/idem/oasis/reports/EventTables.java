@@ -12,6 +12,7 @@ final class EventTables {
     private static final int ANALYTICAL_MEAN = -1;
     private static final List<Timeline.Occurrence> ONCE = List.of(new Timeline.Occurrence(0, 0, 0, 0, 0, 0, 0));
 
+    private final ResultTable.Format format;
     private final List<EventLoss> losses;
     private final boolean byPeriod;
     private final Map<Integer, List<Timeline.Occurrence>> occurrences;
@@ -21,10 +22,12 @@ final class EventTables {
     private final int places;
 
     EventTables(
+            ResultTable.Format format,
             List<EventLoss> losses,
             boolean byPeriod,
             Map<Integer, List<Timeline.Occurrence>> occurrences,
             int periods) {
+        this.format = format;
         this.losses = losses;
         this.byPeriod = byPeriod;
         this.occurrences = occurrences;
@@ -32,8 +35,8 @@ final class EventTables {
         places = byPeriod ? 2 : 6;
     }
 
-    Table samples() {
-        Table table = table("SampleId,Loss,ImpactedExposure");
+    ResultTable samples() {
+        ResultTable table = table("SampleId,Loss,ImpactedExposure");
         for (EventLoss loss : losses) {
             double[] samples = loss.samples();
             for (Timeline.Occurrence when : occurrences(loss)) {
@@ -51,8 +54,8 @@ final class EventTables {
         return table;
     }
 
-    Table moments() {
-        Table table = table("SampleType," + (byPeriod ? "" : "EventRate,")
+    ResultTable moments() {
+        ResultTable table = table("SampleType," + (byPeriod ? "" : "EventRate,")
                 + "ChanceOfLoss,MeanLoss,SDLoss,MaxLoss,FootprintExposure,MeanImpactedExposure,MaxImpactedExposure");
         for (EventLoss loss : losses) {
             double[] samples = loss.samples();
@@ -71,8 +74,8 @@ final class EventTables {
         return table;
     }
 
-    Table quantiles(double[] probabilities) {
-        Table table = table("Quantile,Loss");
+    ResultTable quantiles(double[] probabilities) {
+        ResultTable table = table("Quantile,Loss");
         for (EventLoss loss : losses) {
             double[] samples = loss.samples();
             Observations sampled = new Observations(samples, samples.length);
@@ -87,14 +90,15 @@ final class EventTables {
         return table;
     }
 
-    private static void sample(Table row, int id, double amount, EventLoss loss) {
+    private static void sample(ResultTable row, int id, double amount, EventLoss loss) {
         row.whole(id)
                 .decimal(amount, 2)
                 .decimal(amount > 0 ? loss.exposed() : 0, 2)
                 .endRow();
     }
 
-    private void moment(Table row, double chance, double mean, double deviation, double impacted, EventLoss loss) {
+    private void moment(
+            ResultTable row, double chance, double mean, double deviation, double impacted, EventLoss loss) {
         if (!byPeriod) {
             row.decimal(Double.NaN, places);
         }
@@ -109,12 +113,12 @@ final class EventTables {
         return byPeriod ? occurrences.getOrDefault(loss.event(), List.of()) : ONCE;
     }
 
-    private Table table(String columns) {
-        return new Table((byPeriod ? "Period,PeriodWeight,EventId,Year,Month,Day,Hour,Minute" : "EventId")
+    private ResultTable table(String columns) {
+        return format.table((byPeriod ? "Period,PeriodWeight,EventId,Year,Month,Day,Hour,Minute" : "EventId")
                 + ",SummaryId," + columns);
     }
 
-    private Table row(Table table, EventLoss loss, Timeline.Occurrence when) {
+    private ResultTable row(ResultTable table, EventLoss loss, Timeline.Occurrence when) {
         if (byPeriod) {
             table.whole(when.period()).decimal(1.0 / periods, 6).whole(loss.eventId());
             table.whole(when.year())

@@ -10,14 +10,16 @@ final class ExceedanceTables {
     /** The flags' names for {@code EPCalc} 2, 3 and 4. Number 1, from the mean damage, comes with any of them. */
     private static final List<String> METHODS = List.of("full_uncertainty", "per_sample_mean", "mean_sample");
 
-    final Table overall = new Table("SummaryId,EPCalc,EPType,ReturnPeriod,Loss");
-    final Table bySample = new Table("SummaryId,SampleId,EPType,ReturnPeriod,Loss");
+    final ResultTable overall;
+    final ResultTable bySample;
 
     private final Set<String> flags;
     private final int samples;
     private final double[] returnPeriods;
 
-    ExceedanceTables(Set<String> flags, int samples, double[] returnPeriods) {
+    ExceedanceTables(ResultTable.Format format, Set<String> flags, int samples, double[] returnPeriods) {
+        overall = format.table("SummaryId,EPCalc,EPType,ReturnPeriod,Loss");
+        bySample = format.table("SummaryId,SampleId,EPType,ReturnPeriod,Loss");
         this.flags = flags;
         this.samples = samples;
         this.returnPeriods = returnPeriods;
@@ -25,7 +27,7 @@ final class ExceedanceTables {
 
     /** Writes a curve's losses or tail means, with {@code keys} at the start of each row. */
     private static void write(
-            Table table, int[] keys, boolean aggregate, boolean tailMeans, List<Observations.Point> curve) {
+            ResultTable table, int[] keys, boolean aggregate, boolean tailMeans, List<Observations.Point> curve) {
         for (Observations.Point point : curve) {
             for (int key : keys) {
                 table.whole(key);

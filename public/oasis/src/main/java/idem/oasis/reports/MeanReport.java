@@ -10,7 +10,7 @@ import java.util.Map;
 public record MeanReport(String kind, Timeline timeline, double[] returnPeriods) implements Report {
     @Override
     public void publish(List<EventLoss> losses, Publisher results) {
-        Table events = new Table("EventId,Loss");
+        CsvResult events = new CsvResult("EventId,Loss");
         Map<Integer, Double> byEvent = new HashMap<>();
         for (EventLoss loss : losses) {
             events.whole(loss.eventId()).sixPlaces(loss.mean()).endRow();
@@ -26,18 +26,18 @@ public record MeanReport(String kind, Timeline timeline, double[] returnPeriods)
             totals[occurrence.period() - 1] += loss;
         }
         Observations years = new Observations(totals, totals.length);
-        Table average = new Table("MeanLoss,SDLoss");
+        CsvResult average = new CsvResult("MeanLoss,SDLoss");
         average.sixPlaces(years.mean()).sixPlaces(years.deviation()).endRow();
         results.publish(kind + "_aal.csv", average.bytes());
 
-        Table exceedance = new Table("EPType,ReturnPeriod,Loss");
+        CsvResult exceedance = new CsvResult("EPType,ReturnPeriod,Loss");
         write(exceedance, 1, new Observations(largest, largest.length).at(returnPeriods));
         write(exceedance, 3, years.at(returnPeriods));
         results.publish(kind + "_ept.csv", exceedance.bytes());
     }
 
     /** Writes the losses as {@code type}, and then the tail means as the next. */
-    private static void write(Table table, int type, List<Observations.Point> curve) {
+    private static void write(CsvResult table, int type, List<Observations.Point> curve) {
         for (Observations.Point point : curve) {
             table.whole(type)
                     .sixPlaces(point.returnPeriod())

@@ -27,14 +27,14 @@ public record OrdReport(
         double insuredValue)
         implements Report {
     /** The flags that can be set. */
-    public static final String FLAGS = "[ep]lt_(sample|moment|quantile)|alt_period|return_period_file"
+    public static final String FLAGS = "[ep]lt_(sample|moment|quantile)|alt_period|return_period_file|parquet_format"
             + "|(psept|ept_(full_uncertainty|mean_sample|per_sample_mean))_[ao]ep";
 
     @Override
     public void publish(List<EventLoss> losses, Publisher results) {
         Map<Integer, List<Timeline.Occurrence>> occurrences = PeriodLosses.byEvent(timeline);
         for (boolean byPeriod : new boolean[] {false, true}) {
-            EventTables tables = new EventTables(losses, byPeriod, occurrences, timeline.periods());
+            EventTables tables = new EventTables(format(), losses, byPeriod, occurrences, timeline.periods());
             String kind = byPeriod ? "plt" : "elt";
             if (flags.contains(kind + "_sample")) {
                 publish(results, "s" + kind, tables.samples());
@@ -48,7 +48,7 @@ public record OrdReport(
         }
         publishByPeriod(losses, occurrences, results);
         if (!Double.isNaN(insuredValue)) {
-            Table info = new Table("summary_id,_not_set_,tiv");
+            ResultTable info = format().table("summary_id,_not_set_,tiv");
             info.whole(1).text("All-Risks").decimal(insuredValue, 1).endRow();
             publish(results, "summary-info", info);
         }
@@ -60,8 +60,8 @@ public record OrdReport(
         for (EventLoss loss : losses) {
             bySummary.computeIfAbsent(loss.summaryId(), _ -> new ArrayList<>()).add(loss);
         }
-        Table averages = new Table("SummaryId,SampleType,MeanLoss,SDLoss");
-        ExceedanceTables curves = new ExceedanceTables(flags, samples, returnPeriods);
+        ResultTable averages = format().table("SummaryId,SampleType,MeanLoss,SDLoss");
+        ExceedanceTables curves = new ExceedanceTables(format(), flags, samples, returnPeriods);
         for (List<EventLoss> summary : bySummary.values()) {
             PeriodLosses periods = PeriodLosses.of(summary, occurrences, timeline.periods());
             if (flags.contains("alt_period")) {
@@ -83,12 +83,16 @@ public record OrdReport(
         }
     }
 
-    private static void average(Table table, PeriodLosses periods, int sampleType, Observations totals) {
+    private static void average(ResultTable table, PeriodLosses periods, int sampleType, Observations totals) {
         table.whole(periods.summaryId()).whole(sampleType);
         table.decimal(totals.mean(), 6).decimal(totals.deviation(), 6).endRow();
     }
 
-    private void publish(Publisher results, String name, Table table) {
-        results.publish(prefix + name + ".csv", table.bytes());
+    private void publish(Publisher results, String name, ResultTable table) {
+        results.publish(prefix + name + format().ending, table.bytes());
+    }
+
+    private ResultTable.Format format() {
+        return flags.contains("parquet_format") ? ResultTable.Format.PARQUET : ResultTable.Format.CSV;
     }
 }

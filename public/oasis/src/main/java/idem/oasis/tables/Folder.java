@@ -1,8 +1,8 @@
 package idem.oasis.tables;
 
-import idem.api.Csv;
 import idem.api.Input;
 import idem.api.InvalidInputException;
+import idem.api.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -47,7 +47,7 @@ public final class Folder {
     }
 
     public boolean has(String table) {
-        return hasCsv(table) || hasFile(table + ".bin") || hasFile(table + ".bin.z") || hasFile(table + ".parquet");
+        return hasHeaded(table) || hasFile(table + ".bin") || hasFile(table + ".bin.z");
     }
 
     /** {@return the first of some tables that is there, or else the first} */
@@ -62,7 +62,7 @@ public final class Folder {
 
     /** {@return whether the table is to be read from the file with this ending, rather than as CSV} */
     public boolean takes(String table, String ending) {
-        return hasFile(table + ending) && (asOasis || !hasCsv(table));
+        return hasFile(table + ending) && (asOasis || !hasHeaded(table));
     }
 
     public byte[] bytes(String file) {
@@ -82,26 +82,31 @@ public final class Folder {
 
     public Rows open(String table, String key, int headerBytes, String layout) {
         if (!takes(table, ".bin")) {
-            return openText(table, key);
+            return openHeaded(table, key);
         }
         byte[] bytes = bytes(table + ".bin");
         return new BinaryRows(spelled(table + ".bin"), bytes, headerBytes, bytes.length, layout);
     }
 
-    public Rows openText(String table, String key) {
+    /** Opens a table in a form that names its columns: CSV, or else Parquet. */
+    public Rows openHeaded(String table, String key) {
         String file = table + ".csv";
         if (hasFile(file) && hasFile(file + ".gz")) {
             throw secondCopy(spelled(file + ".gz"), spelled(file));
         }
-        for (String ending : List.of(".parquet", ".bin.z", ".bin")) {
-            if (!hasCsv(table) && hasFile(table + ending)) {
+        for (String ending : List.of(".bin.z", ".bin")) {
+            if (!hasHeaded(table) && hasFile(table + ending)) {
                 throw new InvalidInputException(
                         spelled(table + ending), "is in a form that this program does not read; give it as CSV");
             }
         }
+        if (hasFile(file + ".gz")) {
+            file += ".gz";
+        } else if (!hasFile(file) && hasFile(table + ".parquet")) {
+            file = table + ".parquet";
+        }
         read.add(lower(table));
-        String found = spelled(hasFile(file + ".gz") ? file + ".gz" : file);
-        return new CsvRows(found, Csv.open(input, found, key), asOasis);
+        return new TableRows(spelled(file), Table.open(input, spelled(file), key), asOasis);
     }
 
     /** Refuses every table that has not been read, unless its path matches the pattern {@code harmless}. */
@@ -116,8 +121,8 @@ public final class Folder {
         }
     }
 
-    private boolean hasCsv(String table) {
-        return hasFile(table + ".csv") || hasFile(table + ".csv.gz");
+    private boolean hasHeaded(String table) {
+        return hasFile(table + ".csv") || hasFile(table + ".csv.gz") || hasFile(table + ".parquet");
     }
 
     private String spelled(String file) {

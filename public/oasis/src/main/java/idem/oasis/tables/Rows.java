@@ -16,7 +16,7 @@ public abstract class Rows {
 
     public abstract String file();
 
-    /** {@return the current row's line in a CSV file, or its number in a binary one} */
+    /** {@return the current row's line in a CSV file, or its number in any other} */
     public abstract int line();
 
     public abstract boolean has(String column);

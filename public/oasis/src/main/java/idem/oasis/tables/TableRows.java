@@ -2,24 +2,26 @@ package idem.oasis.tables;
 
 import idem.api.Csv;
 import idem.api.InvalidInputException;
+import idem.api.Table;
 import java.util.HashMap;
 import java.util.Map;
 
-final class CsvRows extends Rows {
+/** A table in CSV or Parquet. */
+final class TableRows extends Rows {
     private final String file;
-    private final Csv csv;
+    private final Table table;
     /** The answers of {@link #has}, which is asked in every row. */
     private final Map<String, Boolean> columns = new HashMap<>();
 
-    CsvRows(String file, Csv csv, boolean singlePrecision) {
+    TableRows(String file, Table table, boolean singlePrecision) {
         super(singlePrecision);
         this.file = file;
-        this.csv = csv;
+        this.table = table;
     }
 
     @Override
     public boolean next() {
-        return csv.next();
+        return table.next();
     }
 
     @Override
@@ -29,31 +31,31 @@ final class CsvRows extends Rows {
 
     @Override
     public int line() {
-        return csv.line();
+        return table instanceof Csv csv ? csv.line() : Math.toIntExact(table.row() + 1);
     }
 
     @Override
     public boolean has(String column) {
-        return columns.computeIfAbsent(column, csv::has);
+        return columns.computeIfAbsent(column, table::has);
     }
 
     @Override
     public long longInteger(String column) {
-        return csv.longInteger(column);
+        return table.longInteger(column);
     }
 
     @Override
     public InvalidInputException mustBe(String column, String rule) {
-        return csv.mustBe(column, rule);
+        return table.mustBe(column, rule);
     }
 
     @Override
     boolean hasMore() {
-        return csv.remainingRows() > 0;
+        return table.remainingRows() > 0;
     }
 
     @Override
     double exactNumber(String column) {
-        return csv.number(column);
+        return table.number(column);
     }
 }

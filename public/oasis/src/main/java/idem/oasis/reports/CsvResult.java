@@ -2,23 +2,24 @@ package idem.oasis.reports;
 
 import java.nio.charset.StandardCharsets;
 
-/** A result in CSV, which is written a field at a time. It may have millions, so it does without {@code String.format}. */
-public final class Table {
+/** A result in CSV, with the fixed decimal places of Oasis's, which the API's writer does not give. */
+public final class CsvResult implements ResultTable {
     private static final double TOO_LARGE_FOR_A_LONG = 1e18;
 
     private final StringBuilder text = new StringBuilder();
 
-    public Table(String header) {
+    public CsvResult(String header) {
         text.append(header).append('\n');
     }
 
-    public Table whole(long number) {
+    @Override
+    public CsvResult whole(long number) {
         text.append(number).append(',');
         return this;
     }
 
-    /** Adds a number that is not negative, with this many decimal places, or NaN for one that is not known. */
-    public Table decimal(double number, int places) {
+    @Override
+    public CsvResult decimal(double number, int places) {
         if (Double.isNaN(number)) {
             return text("nan");
         }
@@ -39,19 +40,22 @@ public final class Table {
     }
 
     /** Adds a number with six decimal places, rounded from its shortest decimal form, which is slow. */
-    Table sixPlaces(double number) {
+    CsvResult sixPlaces(double number) {
         return text(String.format("%.6f", number));
     }
 
-    public Table text(String field) {
+    @Override
+    public CsvResult text(String field) {
         text.append(field).append(',');
         return this;
     }
 
+    @Override
     public void endRow() {
         text.setCharAt(text.length() - 1, '\n');
     }
 
+    @Override
     public byte[] bytes() {
         return text.toString().getBytes(StandardCharsets.UTF_8);
     }
