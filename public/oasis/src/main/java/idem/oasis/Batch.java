@@ -24,7 +24,7 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
     private static final int OVERHEAD_COLUMNS = 4;
 
     /** A task is given a copy of the analysis, so it should work out many losses for each item in that. */
-    private static final int LOSSES_PER_ITEM = 100;
+    private static final int LOSSES_PER_ITEM = 1000;
 
     /** The losses of some events. */
     public record Outcome(List<List<EventLoss>> bySummarySet, List<LossStream.Part> stream) {}

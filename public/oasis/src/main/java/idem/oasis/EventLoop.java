@@ -17,7 +17,7 @@ public final class EventLoop {
     private static final int MAX_WORKERS = 32;
 
     /** Each task that waits holds a copy of the analysis. */
-    private static final int TASKS_AHEAD = 3;
+    private static final int TASKS_AHEAD = 2;
 
     private static final String STREAM = "gul.bin";
 

@@ -123,6 +123,15 @@ class ReportsTest {
                         "7,1,3,4,750 7,1,3,2,750 7,1,4,4,750 7,1,4,2,750 8,1,3,4,750 8,1,3,2,250 8,1,4,4,750 8,1,4,2,500");
     }
 
+    /** So many samples put each event in a batch of its own. Exactly half of event 2's are a loss. */
+    @Test
+    void eventsThatAreWorkedOutApartMeetInOrder() throws Exception {
+        folder.table("settings", "key,value years,4 samples,2000");
+        OasisFolder.Results results = folder.run();
+        assertThat(results.rows("gul_S1_qelt")).isEqualTo("1,1,0.25,1000 2,1,0.25,0");
+        assertThat(results.rows("gul_S1_palt")).startsWith("1,1,625,750 1,2,625,");
+    }
+
     @Test
     void theBinaryFormsGiveTheSameBytes() throws Exception {
         OasisFolder.Results fromText = folder.run();

@@ -14,7 +14,7 @@ final class DamageCdf {
     /** A bin whose mean is this near its middle, as a part of its width, is uniform. */
     private static final double CENTRED = 5e-7;
 
-    private static final int GUIDES_PER_STEP = 8;
+    private static final int GUIDES_PER_STEP = 32;
 
     private final List<DamageBin> allBins;
     private final int steps;
@@ -100,35 +100,38 @@ final class DamageCdf {
         return allBins.get(bins[steps - 1]);
     }
 
-    /** {@return the bin that a number from 0 to 1 falls in} */
-    int bin(double uniform) {
-        return bins[step(inside(uniform))];
+    /**
+     * Turns numbers from 0 to 1 into losses. It takes many at once, since in Idem each call of a method with a loop pays for
+     * the chance of being suspended.
+     *
+     * @param cost what one unit of damage costs
+     * @param sampledBins where each loss's bin goes too, unless it is empty
+     */
+    void sample(double[] uniforms, int from, int count, double cost, double[] losses, int[] sampledBins, int to) {
+        double end = bounds[steps];
+        int lastGuide = guides.length - 1;
+        for (int i = 0; i < count; i++) {
+            double number = uniforms[from + i] < end ? uniforms[from + i] : end - INSIDE;
+            int step = guides[Math.min((int) (number * lastGuide), lastGuide)];
+            while (bounds[step + 1] <= number) {
+                step++;
+            }
+            losses[to + i] = (float) (damage(step, number - bounds[step]) * cost);
+            if (sampledBins.length > 0) {
+                sampledBins[to + i] = bins[step];
+            }
+        }
     }
 
-    /** {@return the damage that a number from 0 to 1 stands for} */
-    double damage(double uniform) {
-        double number = inside(uniform);
-        int step = step(number);
-        double into = number - bounds[step];
+    /** Takes how much of the step's probability lies below the damage. */
+    private double damage(int step, double probability) {
         double skew = skews[step];
-        if (skew != 0) {
-            // At a part t of the way through the bin the density is 1 + skew * (2t - 1). This inverts its integral.
-            double height = bounds[step + 1] - bounds[step];
-            double root = Math.sqrt((1 - skew) * (1 - skew) + 4 * skew * into / height);
-            into = height * (root - 1 + skew) / (2 * skew);
+        if (skew == 0) {
+            return starts[step] + probability * slopes[step];
         }
-        return starts[step] + into * slopes[step];
-    }
-
-    private double inside(double uniform) {
-        return uniform < bounds[steps] ? uniform : bounds[steps] - INSIDE;
-    }
-
-    private int step(double number) {
-        int step = guides[Math.min((int) (number * (guides.length - 1)), guides.length - 1)];
-        while (bounds[step + 1] <= number) {
-            step++;
-        }
-        return step;
+        // At a part t of the way through the bin the density is 1 + skew * (2t - 1). This inverts its integral.
+        double height = bounds[step + 1] - bounds[step];
+        double root = Math.sqrt((1 - skew) * (1 - skew) + 4 * skew * probability / height);
+        return starts[step] + height * (root - 1 + skew) / (2 * skew) * slopes[step];
     }
 }

@@ -184,19 +184,17 @@ public final class GroundUp {
         double[] numbers = damageNumbers.numbers();
         int at = row * losses.width + firstColumn;
         int from = damageNumbersAt[row];
+        if (!damage.dependsOnIntensity()) {
+            damage.overall.sample(numbers, from, count, cost, values, sampledBins, at);
+            return;
+        }
         int sourceAt =
                 depths[row] == 0 ? -1 : rowOf[portfolio.sources()[losses.ids()[row]]] * losses.width + firstColumn;
         for (int i = 0; i < count; i++) {
-            DamageCdf cdf = damage.overall;
-            if (damage.dependsOnIntensity()) {
-                cdf = sourceAt < 0
-                        ? damage.atHazard(hazardNumbers.numbers()[hazardNumbersAt[row] + i])
-                        : damage.atSourceBin(sampledBins[sourceAt + i]);
-            }
-            values[at + i] = (float) (cdf.damage(numbers[from + i]) * cost);
-            if (maxDepth > 0) {
-                sampledBins[at + i] = cdf.bin(numbers[from + i]);
-            }
+            DamageCdf cdf = sourceAt < 0
+                    ? damage.atHazard(hazardNumbers.numbers()[hazardNumbersAt[row] + i])
+                    : damage.atSourceBin(sampledBins[sourceAt + i]);
+            cdf.sample(numbers, from + i, 1, cost, values, sampledBins, at + i);
         }
     }
 
