@@ -40,6 +40,7 @@ public final class IdemCommand {
             WaitCommand.class,
             RunsCommand.class,
             StatusCommand.class,
+            LogsCommand.class,
             TraceCommand.class,
             DashboardCommand.class,
             ResultsCommand.class,

@@ -25,6 +25,10 @@ final class JsonOption {
         remarks += " [" + remark + "]";
     }
 
+    boolean isWanted() {
+        return wanted;
+    }
+
     /** Has the JSON name this run, also if it is that of an error. */
     void nameRun(long run, String identity) {
         added.put("run", run);

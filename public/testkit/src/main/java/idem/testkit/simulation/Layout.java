@@ -4,14 +4,19 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.run.RunState;
+import idem.verifier.logs.LogMessage;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** A program cut into shards, as many schedules share it. */
 public final class Layout {
     /** Loading costs more than a schedule does. Two loaders still make state cross from one to the other. */
     private static final int LOADERS = 2;
+
+    /** Takes what the program logs, on any node of any simulation with this layout. */
+    volatile Consumer<LogMessage> log = _ -> {};
 
     private final Submission submission;
     private final String planSha256;
@@ -44,6 +49,7 @@ public final class Layout {
     }
 
     public LoadedProgram loadedOn(int node) {
-        return loaded.computeIfAbsent(node % LOADERS, _ -> new LoadedProgram(submission.plan()));
+        return loaded.computeIfAbsent(
+                node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message)));
     }
 }

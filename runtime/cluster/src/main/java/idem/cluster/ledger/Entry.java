@@ -4,8 +4,11 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
 
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
@@ -48,8 +51,17 @@ public sealed interface Entry {
     @Tag(10)
     record Restore(@Tag(1) RunListing run) implements Entry {}
 
+    /**
+     * Lets the group serve clients again.
+     *
+     * @param unmarked leaves the {@link Lineage} as it is, as an imported entry must if its build noted no recoveries there
+     */
     @Tag(4)
-    record EndRecovery(@Tag(1) Era era) implements Entry {}
+    record EndRecovery(@Tag(1) Era era, @Tag(2) boolean unmarked) implements Entry {
+        public EndRecovery(Era era) {
+            this(era, false);
+        }
+    }
 
     /** Is a leader's first entry. See {@link Lineage}. */
     @Tag(15)
@@ -85,6 +97,30 @@ public sealed interface Entry {
     @Tag(18)
     record JoinAhead(@Tag(1) Applicant who) implements Entry {}
 
+    /**
+     * Stands in an imported log for an entry that changed a run, and says what the earlier build made of it.
+     *
+     * @param run without its results, and with only the traces that were added
+     * @param results those that are new or have changed, by their place
+     * @param count how many results the run now has
+     */
+    @Tag(19)
+    record Import(
+            @Tag(1) RunRecord run,
+            @Tag(2) SortedMap<Integer, SavedResult> results,
+            @Tag(3) int count) implements Entry {
+        /** Returns the whole record, given the run's state before. */
+        RunRecord appliedTo(RunState before) {
+            List<SavedResult> all = IntStream.range(0, count)
+                    .mapToObj(place -> results.containsKey(place)
+                            ? results.get(place)
+                            : before.results().get(place))
+                    .toList();
+            return run.with(run.state()
+                    .withResults(all)
+                    .withTrace(before.trace().with(run.state().trace().results())));
+        }
+    }
     /** Lets runs out of the queue, or sends them back to it. */
     @Tag(40)
     record Reissue(@Tag(1) List<Ticket.Change> changes) implements Entry {}

@@ -4,6 +4,7 @@ import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.insight.HostView;
@@ -47,6 +48,8 @@ public sealed interface Reply {
      * @param shortage why the node can't store something for a run, or empty
      */
     record Inspected(Vitals vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
+
+    record Log(LogPage page) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 

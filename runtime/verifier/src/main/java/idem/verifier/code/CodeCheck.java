@@ -15,6 +15,7 @@ import idem.verifier.rewrite.KernelCall;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SendingLoops;
 import idem.verifier.rewrite.SharedReads;
+import idem.verifier.rewrite.Slf4jBinding;
 import idem.verifier.rewrite.StaticAccess;
 import idem.verifier.rewrite.UnknownLines;
 import idem.verifier.rewrite.WaitGuards;
@@ -60,7 +61,7 @@ public final class CodeCheck {
     /** Does the same, and is told by internal name which other classes came as part of a library. */
     public static CheckedCode check(
             String entryClass, Function<String, byte @Nullable []> classBytes, Predicate<String> isPackedAsLibrary) {
-        CodeCheck check = new CodeCheck(classBytes);
+        CodeCheck check = new CodeCheck(new Slf4jBinding(classBytes));
         String entry = entryClass.replace('.', '/');
         try {
             check.run(entry, new Libraries(entry, isPackedAsLibrary));
