@@ -7,8 +7,8 @@ its items, regroups them, and carries up to thousands of samples. That would hav
 
 - *An object for each node, with edges down as well.* PiWind's large portfolio already took 64,019 objects and 3.3 million requests for one column.
 - *A fixed set of workers that compute in their own methods.* Every busy worker holds its scratch arrays, about 70 MB at 1,000 samples, whatever the cores, and each checkpoint would store them.
-- **Tasks.** Events are independent. Only as many tasks run as there are cores, their scratch arrays are never stored, and idle nodes borrow them. The price is a copy of the
-  portfolio for each task, so a batch holds at least 100 losses for each item of the portfolio.
+- **Tasks.** Events are independent. Only about as many tasks run as there are cores, and idle nodes borrow them. The price is a copy of the
+  portfolio for each task, so a batch holds at least 1,000 losses for each item of the portfolio.
 
 **Layout.** An event's struck items are numbered afresh, and each has a row of at most 32 columns: three moments, and then samples. Every stage takes the same 32 columns in
 turn, so memory does not grow with the samples, but for two bytes a sample for each group's Latin hypercube. No node keeps a loss: it sums its items' rows, applies its terms, and scales the rows. So a
@@ -17,3 +17,22 @@ node without terms costs nothing, and a link that names an item needs no special
 **What failed.** Scaling the items and adding them up again changed the last printed digits of the folders that ran before: 3 numbers of PiWind's, and 599 rows for the large portfolio, by 10⁻¹⁴ of
 their size. `verify` would have called those old runs different. So mean losses through a programme that is a tree are totalled node by node, in the order that the objects had. Four folders now give the old bytes:
 PiWind with 40 items and with 38,710, the simulator's, and 3,000 random items under four levels.
+
+**Measured** with `idem run --nodes 1`, as the whole command's wall time, on PiWind's large portfolio. The machine's 32 cores were shared, with a load of 40 to 160, and the runs were pinned. The
+first four rows alternated. "Before" is the first design.
+
+| run | cores | seconds |
+| --- | --- | --- |
+| before, mean losses | 2 | 16.9, 18.6, 15.8 |
+| now, the same folder | 2 | 8.5, 10.9, 9.6 |
+| now, 10 samples, allocation rule 2 and the ORD tables | 2 | 14.4, 12.9, 13.3 |
+| `hello` | 2 | 4.3, 3.8, 3.9 |
+| 1,000 samples | 2 | 199 |
+| 1,000 samples | 8 | 56 |
+| 1,000 samples on three nodes, one killed after 30 s | 6 | 104, with the same bytes |
+
+The aims were 0.4 of the first design's time for mean losses, and 2.2 times it with samples. The second is met, at 0.8. The first is missed, at 0.57: starting a node takes 0.23 by itself, and the
+client's check of this program takes 2 s, which the leader then repeats. The aim of 32 cores being ten times as fast as two was not measured.
+
+**Wrong guess.** We took a task's scratch arrays never to be stored. A checkpoint stores the frames of a task that has begun, so the run on 8 cores wrote 14 GB. Batches of 1,000 losses an item
+instead of 100, with two tasks ahead instead of three, and sampling a row in one call instead of one call a sample, took a run of 200 samples from 119 to 93 processor seconds, and its writes from 4.7 to 3.1 GB. They were not timed apart.
