@@ -1,0 +1,27 @@
+package idem.engine.coordinator;
+
+import idem.engine.placement.Rebalancer;
+import idem.engine.ports.Member;
+import idem.engine.run.Course;
+import idem.engine.run.RunState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The state with which the open epoch began, and what is derived from it for as long as that epoch is open.
+ *
+ * @param nodes the node of each shard
+ * @param rebalancer is handed on from epoch to epoch
+ */
+record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, Rebalancer rebalancer) {
+    Course course() {
+        return state.course();
+    }
+
+    boolean hasOwnersOutside(List<Member> members) {
+        Set<Integer> outside = new HashSet<>(epoch.owners());
+        members.forEach(member -> outside.remove(member.node()));
+        return !outside.isEmpty();
+    }
+}

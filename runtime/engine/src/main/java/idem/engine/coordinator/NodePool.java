@@ -1,0 +1,92 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.Member;
+import idem.engine.protocol.Report;
+import idem.engine.run.Progress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The nodes that a run may use, and those that it may get back. The coordinator calls it under its own lock. */
+final class NodePool {
+    private final LongSupplier nanoClock;
+    private final Quarantine quarantine = new Quarantine();
+    private final Map<Integer, Integer> coresByNode = new HashMap<>();
+    private final Map<Integer, Report.Status> statuses = new HashMap<>();
+    private List<Member> live = List.of();
+    private List<Member> suspected = List.of();
+    private int liveCores;
+
+    NodePool(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    /** Takes the latest membership, and says whether the live nodes have changed. */
+    boolean see(List<Member> members, List<Member> absent) {
+        suspected = absent;
+        if (members.equals(live)) {
+            return false;
+        }
+        live = List.copyOf(members);
+        coresByNode.clear();
+        live.forEach(member -> coresByNode.put(member.node(), member.cores()));
+        liveCores = live.stream().mapToInt(Member::cores).sum();
+        statuses.keySet().retainAll(coresByNode.keySet());
+        return true;
+    }
+
+    void hear(int node, Report.Status status) {
+        statuses.put(node, status);
+    }
+
+    /** Sets aside those {@code owners} that the others can't reach. */
+    void judge(Set<Integer> owners) {
+        quarantine.judge(statuses, owners, nanoClock.getAsLong());
+    }
+
+    Progress progress() {
+        return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
+    }
+
+    List<Member> live() {
+        return live;
+    }
+
+    List<Member> suspected() {
+        return suspected;
+    }
+
+    boolean isLive(int node) {
+        return coresByNode.containsKey(node);
+    }
+
+    /** Lists the nodes that can be given shards now. */
+    List<Member> admitted() {
+        return quarantine.admitted(live, nanoClock.getAsLong());
+    }
+
+    /** Lists the nodes that can't be given shards now, but may be later. */
+    List<Member> away() {
+        Set<Member> admitted = Set.copyOf(admitted());
+        return Stream.concat(suspected.stream(), live.stream().filter(member -> !admitted.contains(member)))
+                .toList();
+    }
+
+    static Set<Integer> disksOf(List<Member> members) {
+        return members.stream().map(Member::disk).collect(Collectors.toSet());
+    }
+
+    Map<Integer, Integer> coresByNode() {
+        return coresByNode;
+    }
+
+    /** A lone node must replay its own shards, once it is back. */
+    int coresAfterLosing(int node) {
+        int own = coresByNode.getOrDefault(node, 1);
+        return liveCores > own ? liveCores - own : own;
+    }
+}

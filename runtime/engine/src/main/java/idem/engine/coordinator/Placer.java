@@ -1,0 +1,171 @@
+package idem.engine.coordinator;
+
+import idem.engine.placement.Lending;
+import idem.engine.placement.Rebalancer;
+import idem.engine.placement.ShardLoad;
+import idem.engine.ports.Member;
+import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.RunCommand;
+import java.lang.System.Logger.Level;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Carries out a run's placement: it asks the {@link Rebalancer} where shards belong, has their successors fetch them, and
+ * proposes the moves. It also tells nodes to lend tasks. The coordinator calls it under its own lock.
+ */
+final class Placer {
+    private static final System.Logger LOG = System.getLogger(Placer.class.getName());
+
+    private final Network network;
+    private final Proposer proposer;
+    private final NodePool pool;
+    private final LongSupplier nanoClock;
+    private final Handovers handovers;
+    private final Standbys standbys;
+    private final Lending lending;
+
+    Placer(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
+        this.network = network;
+        this.proposer = proposer;
+        this.pool = pool;
+        this.nanoClock = nanoClock;
+        handovers = new Handovers(network);
+        standbys = new Standbys(network, nowNs);
+        lending = new Lending(nowNs);
+    }
+
+    void hear(EpochContext now, int node, Report.Status status) {
+        lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
+        now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
+        status.loads().stream()
+                .map(ShardLoad::shard)
+                .filter(shard -> now.nodes()[shard] == node)
+                .forEach(handovers::hearRunning);
+    }
+
+    void hear(EpochContext now, int node, Report.Standbys report) {
+        standbys.hear(node, report, now.course());
+    }
+
+    void hear(int node, Report.Prefetched prefetched) {
+        handovers.hear(node, prefetched, nanoClock.getAsLong());
+    }
+
+    /** As {@link Coordinator#accused}. */
+    void accused(EpochContext now, Set<Integer> nodes) {
+        if (nodes.size() > Math.ceilDiv(pool.live().size(), 4)
+                || Collections.disjoint(nodes, now.epoch().owners())) {
+            return;
+        }
+        List<Member> trusted = pool.admitted().stream()
+                .filter(member -> !nodes.contains(member.node()))
+                .toList();
+        if (!trusted.isEmpty()) {
+            Course course = now.course();
+            standbys.prepare(now.rebalancer().house(now.nodes(), trusted, standbys.successors(course)), course);
+        }
+    }
+
+    void lendTasks() {
+        lending.plan(pool.admitted(), nanoClock.getAsLong())
+                .forEach((node, shares) -> network.toHost(node, new Direction.Lend(shares).toPacket()));
+    }
+
+    /** Gives the shards their first owners. */
+    void start(EpochContext now) {
+        move(
+                now.course(),
+                movesOf(
+                        now.rebalancer()
+                                .start(pool.admitted(), now.state().packs().hashCode()),
+                        RunCommand.Cause.PLACEMENT));
+    }
+
+    /** Gives up the moves that are being prepared, and replaces the owners that are lost. */
+    void recover(EpochContext now, long nowNs) {
+        lending.hurry(nowNs);
+        abandonMoves();
+        evacuate(now);
+    }
+
+    void abandonMoves() {
+        handovers.abandon();
+    }
+
+    /** Places every shard anew, among the nodes that are admitted now. */
+    void deal(EpochContext now, RunCommand.Cause cause) {
+        move(now.course(), movesOf(now.rebalancer().deal(pool.admitted()), cause));
+    }
+
+    /** Finds new owners for the shards of the nodes that are lost or set aside. */
+    void evacuate(EpochContext now) {
+        Course course = now.course();
+        move(
+                course,
+                now.rebalancer().house(now.nodes(), pool.admitted(), standbys.successors(course)).entrySet().stream()
+                        .map(home -> new RunCommand.Move(
+                                home.getKey(),
+                                home.getValue(),
+                                pool.isLive(now.nodes()[home.getKey()])
+                                        ? RunCommand.Cause.PLACEMENT
+                                        : RunCommand.Cause.LOST_NODE))
+                        .toList());
+    }
+
+    void nameSuccessors(EpochContext now) {
+        long nowNs = nanoClock.getAsLong();
+        Set<Integer> shards = standbys.due(nowNs);
+        if (!shards.isEmpty()) {
+            Course course = now.course();
+            standbys.name(
+                    now.rebalancer().successors(now.nodes(), pool.admitted(), shards, standbys.successors(course)),
+                    course,
+                    nowNs);
+        }
+    }
+
+    /**
+     * Takes the next step towards a better placement, and says whether a call for checkpoints must wait for it.
+     *
+     * @param mayBegin whether a new round of moves may begin
+     */
+    boolean rebalance(EpochContext now, boolean mayBegin, long nowNs) {
+        Course course = now.course();
+        if (handovers.areUnderWay()) {
+            handovers.review(course, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
+        } else if (handovers.haveSettled() && mayBegin) {
+            handovers.begin(
+                    movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
+                    course,
+                    nowNs);
+        }
+        List<RunCommand.Move> ready = handovers.due(nowNs);
+        if (ready.isEmpty()) {
+            return handovers.areImminent(nowNs);
+        }
+        move(course, ready);
+        return true;
+    }
+
+    private static List<RunCommand.Move> movesOf(Map<Integer, Integer> nodesByShard, RunCommand.Cause cause) {
+        return nodesByShard.entrySet().stream()
+                .map(move -> new RunCommand.Move(move.getKey(), move.getValue(), cause))
+                .toList();
+    }
+
+    private void move(Course course, List<RunCommand.Move> moves) {
+        var command = new RunCommand.Reassign(course.epoch(), moves);
+        LOG.log(
+                Level.DEBUG,
+                () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + command.cause());
+        proposer.decide(command);
+    }
+}

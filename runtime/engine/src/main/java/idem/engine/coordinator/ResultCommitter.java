@@ -1,0 +1,132 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Network;
+import idem.engine.ports.TooFewCopiesException;
+import idem.engine.protocol.Census;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.protocol.Withholding;
+import idem.engine.run.Course;
+import idem.engine.run.Holdup;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides which published results are saved, and tells their shards once they are. A result is proposed only if it takes no
+ * saved one's place ({@link SavedNames}), comes from its shard's current incarnation, and the replays have caught up
+ * ({@link ReplayGate}). The coordinator calls it under its own lock.
+ */
+final class ResultCommitter {
+    private static final long LONG_WITHHELD_NS = 20_000_000_000L;
+
+    private final Network network;
+    private final Proposer proposer;
+    private final SaveReceipts receipts;
+    private final ReplayGate gate;
+    private final SavedNames savedNames = new SavedNames();
+
+    /** When {@link #holdup} last found no result withheld. */
+    private long savingNs;
+
+    ResultCommitter(Network network, Proposer proposer, long nowNs) {
+        this.network = network;
+        this.proposer = proposer;
+        receipts = new SaveReceipts(network);
+        gate = new ReplayGate(network, nowNs);
+        savingNs = nowNs;
+    }
+
+    /** Takes the results in the latest state. */
+    void seeSaved(List<SavedResult> results) {
+        receipts.see(results);
+    }
+
+    /** Takes the course with which an epoch opens. A change of owners stops the saving of new results. */
+    void seeEpoch(Course course) {
+        gate.see(course);
+    }
+
+    void hear(int node, Report.Status status, Set<Integer> owners) {
+        gate.hear(node, status, owners, saved().size());
+    }
+
+    /** Proposes to save what a shard has published, or has it wait. */
+    void hear(int node, Report.Published published, Course course) {
+        // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
+        // A report that gets no answer is sent again, with its patterns.
+        if (!savedNames.learn(published.ordinals()) || published.incarnation() > course.epoch()) {
+            return;
+        }
+        Optional<String> usurper = savedNames.usurper(published.ordinals(), saved());
+        if (usurper.isPresent()) {
+            proposer.decide(new RunCommand.Fail("a replay published " + usurper.get()
+                    + " in place of one of the results that were saved" + RunState.EITHER_IS_WRONG));
+        } else if (course.isCurrent(published.shard(), published.incarnation())) {
+            saveIfAdmitted(node, published);
+        }
+    }
+
+    List<SavedResult> saved() {
+        return receipts.saved();
+    }
+
+    boolean isWithholding() {
+        return gate.isWithholding();
+    }
+
+    /** Says so if every call for a long time has found results withheld. */
+    Optional<Holdup> holdup(long nowNs) {
+        savingNs = gate.isWithholding() ? savingNs : nowNs;
+        return nowNs - savingNs > LONG_WITHHELD_NS
+                ? Optional.of(new Holdup(Holdup.Lack.AGREEMENT, List.of()))
+                : Optional.empty();
+    }
+
+    /** At the end, the census itself shows whether replays have caught up. If they have not, the audit fails the run. */
+    boolean maySaveWithheld(Census census) {
+        Withholding withheld = census.withheld();
+        int saved = saved().size();
+        if (withheld.count() == 0) {
+            return false;
+        }
+        if (withheld.savedThen() != saved) {
+            return true;
+        }
+        if (census.imbalance() == 0
+                && census.doubts() == 0
+                && census.published().count() == saved + withheld.count()) {
+            gate.open();
+        }
+        return gate.isOpen();
+    }
+
+    private void saveIfAdmitted(int node, Report.Published published) {
+        if (gate.admits(node, published, saved())) {
+            save(node, published, () -> receipts.applied(node, published));
+            return;
+        }
+        Report.Published repeats = gate.repeats(published);
+        if (!repeats.results().isEmpty()) {
+            save(node, repeats, () -> {});
+        }
+    }
+
+    private void save(int node, Report.Published published, Runnable whenApplied) {
+        var command = new RunCommand.Save(
+                published.shard(), published.incarnation(), published.results(), published.traces());
+        var _ = proposer.propose(command).whenComplete((_, failure) -> {
+            List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
+            if (failure == null) {
+                proposer.underLock(whenApplied);
+            } else if (!lacking.isEmpty()) {
+                network.toHost(
+                        node, new Direction.StoreAgain(published.shard(), published.incarnation(), lacking).toPacket());
+            }
+        });
+    }
+}
