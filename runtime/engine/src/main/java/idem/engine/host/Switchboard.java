@@ -10,7 +10,6 @@ import idem.engine.trace.RunClock;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class Switchboard implements Network {
     private final Network network;
     private final Silences silences;
     private final RunClock clock;
-    private final Map<Integer, ShardRunner> runners;
+    private final Runners runners;
     private volatile List<Owner> owners = List.of();
 
     /** Packets from nodes that heard of a change of owners before this one did. */
@@ -33,8 +32,7 @@ final class Switchboard implements Network {
 
     private record Early(int fromNode, byte[] packet) {}
 
-    /** Takes the host's own map of {@code runners}, by shard, which must be safe to read from any thread. */
-    Switchboard(int node, Network network, Silences silences, RunClock clock, Map<Integer, ShardRunner> runners) {
+    Switchboard(int node, Network network, Silences silences, RunClock clock, Runners runners) {
         this.node = node;
         this.network = network;
         this.silences = silences;
@@ -48,7 +46,7 @@ final class Switchboard implements Network {
         }
     }
 
-    /** Goes by new owners. The runners must have been told first, and any new ones must be in the map. */
+    /** Goes by new owners. The runners must have been told first, and any new ones must be among them. */
     synchronized void follow(List<Owner> next) {
         owners = next;
         // A subscription names no incarnation, so one that is still not for this node may never be.

@@ -1,0 +1,117 @@
+package idem.engine.host;
+
+import idem.engine.protocol.Report;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host's {@link HostState}, why it is in it, and what it hands on to the host that replaces it. No change of state
+ * allocates. The host calls it under its own lock.
+ */
+final class Lifecycle {
+    private HostState state = HostState.RUNNING;
+    private @Nullable String failure;
+    private boolean failedForMemory;
+
+    /** It outlasts {@link HostState#OUT_OF_MEMORY}, since a host is closed before it is succeeded. */
+    private @Nullable String lackOfMemory;
+
+    /** The epoch from which a host that has run out of memory may be replaced, or 0. */
+    private volatile int spentIn;
+
+    /** The epoch in which the host before this one was spent, or 0. */
+    private int firstEpoch;
+
+    /** What the host before this one had to report. Its shards may have moved before the coordinator heard that. */
+    private Report.@Nullable OutOfMemory lateReport;
+
+    /** The latest epoch whose lack of memory the coordinator has answered. */
+    private int answeredEpoch = -1;
+
+    HostState state() {
+        return state;
+    }
+
+    boolean isClosed() {
+        return state == HostState.CLOSED;
+    }
+
+    boolean takesDirections() {
+        return state == HostState.RUNNING || state == HostState.OUT_OF_MEMORY;
+    }
+
+    /** Says whether this is news, so that the host must stop its shards and report. Only the first lack of memory is. */
+    boolean runOutOfMemory(String why) {
+        if (lackOfMemory != null || isClosed()) {
+            return false;
+        }
+        lackOfMemory = why;
+        if (state == HostState.RUNNING) {
+            state = HostState.OUT_OF_MEMORY;
+        }
+        return true;
+    }
+
+    /** Says whether this is news, so that the host must stop its shards and report. Only the first failure is. */
+    boolean fail(String why, boolean forMemory) {
+        if (!takesDirections()) {
+            return false;
+        }
+        state = HostState.FAILED;
+        failure = why;
+        failedForMemory = forMemory;
+        return true;
+    }
+
+    void close() {
+        state = HostState.CLOSED;
+    }
+
+    /** Hears that by {@code epoch} all the shards that filled the node have been placed anew. */
+    void spend(int epoch) {
+        if (spentIn == 0) {
+            spentIn = epoch;
+        }
+    }
+
+    /** Any thread may ask. */
+    boolean isSpent() {
+        return spentIn > 0;
+    }
+
+    /** Takes over from a host that is spent, and goes on making its {@code report} until that is answered. */
+    void succeed(Lifecycle spent, Report.OutOfMemory report) {
+        firstEpoch = spent.spentIn;
+        lateReport = report;
+        answeredEpoch = spent.answeredEpoch;
+    }
+
+    /** Says whether a view of that epoch was for the host before this one. */
+    boolean isBeforeItsTime(int epoch) {
+        return epoch < firstEpoch;
+    }
+
+    /** Hears that the coordinator has answered a lack of memory in {@code epoch}. */
+    void answered(int epoch) {
+        answeredEpoch = Math.max(answeredEpoch, epoch);
+    }
+
+    /** Words this host's own lack of memory, which it must have had. */
+    Report.OutOfMemory lackOfMemoryReport(int epoch, List<Integer> shards) {
+        return new Report.OutOfMemory(epoch, shards, Objects.requireNonNull(lackOfMemory));
+    }
+
+    /** Returns the trouble that the coordinator must hear of with every report, if there is any. */
+    Optional<Report> trouble(int epoch, Supplier<List<Integer>> shardsToBlame) {
+        if (state == HostState.FAILED) {
+            return Optional.of(new Report.Failed(Objects.requireNonNull(failure), failedForMemory));
+        }
+        if (state == HostState.OUT_OF_MEMORY) {
+            return Optional.of(lackOfMemoryReport(epoch, shardsToBlame.get()));
+        }
+        return lateReport != null && lateReport.epoch() > answeredEpoch ? Optional.of(lateReport) : Optional.empty();
+    }
+}

@@ -1,0 +1,66 @@
+package idem.engine.host;
+
+import idem.engine.protocol.Direction;
+import idem.engine.run.Owner;
+import idem.engine.shard.Outlook;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/** What a host knows of the run's epoch and of who owns which shard. The host changes it under its own lock, and any thread may read it. */
+final class Ownership {
+    private volatile Outlook outlook = Outlook.UNKNOWN;
+
+    /** It is replaced, and never changed. */
+    private volatile BitSet ownerNodes = new BitSet();
+
+    Direction.Standing standing() {
+        return outlook.standing();
+    }
+
+    int epoch() {
+        return standing().epoch();
+    }
+
+    /** Lists the owners by shard. It is empty until the first view. */
+    List<Owner> owners() {
+        return outlook.owners();
+    }
+
+    boolean isOwner(int node) {
+        return ownerNodes.get(node);
+    }
+
+    /** Works out the outlook that a view leads to, and changes nothing. */
+    Outlook after(Direction.Standing standing, Map<Integer, Owner> changes) {
+        return new Outlook(standing, changes.isEmpty() ? owners() : ownersAfter(changes));
+    }
+
+    void see(Outlook next) {
+        outlook = next;
+    }
+
+    /** Notes which nodes own shards now, and returns those that no longer do. */
+    BitSet followNodes(List<Owner> owners) {
+        var emptied = (BitSet) ownerNodes.clone();
+        var nodes = new BitSet();
+        owners.stream().mapToInt(Owner::node).forEach(nodes::set);
+        ownerNodes = nodes;
+        emptied.andNot(nodes);
+        return emptied;
+    }
+
+    private List<Owner> ownersAfter(Map<Integer, Owner> changes) {
+        List<Owner> owners = new ArrayList<>(owners());
+        changes.forEach((shard, owner) -> {
+            // The first view names every shard, in order.
+            if (shard == owners.size()) {
+                owners.add(owner);
+            } else {
+                owners.set(shard, owner);
+            }
+        });
+        return owners;
+    }
+}

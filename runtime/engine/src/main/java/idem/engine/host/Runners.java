@@ -1,0 +1,79 @@
+package idem.engine.host;
+
+import idem.engine.shard.Shard;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The runners of a node's shards, by shard. The host changes it under its own lock, and any thread may read it or send to them. */
+final class Runners {
+    private final Map<Integer, ShardRunner> byShard = new ConcurrentHashMap<>();
+
+    void put(int shard, ShardRunner runner) {
+        byShard.put(shard, runner);
+    }
+
+    @Nullable
+    ShardRunner remove(int shard) {
+        return byShard.remove(shard);
+    }
+
+    @Nullable
+    ShardRunner get(int shard) {
+        return byShard.get(shard);
+    }
+
+    boolean has(int shard) {
+        return byShard.containsKey(shard);
+    }
+
+    int size() {
+        return byShard.size();
+    }
+
+    boolean isEmpty() {
+        return byShard.isEmpty();
+    }
+
+    Set<Integer> shards() {
+        return byShard.keySet();
+    }
+
+    Collection<ShardRunner> all() {
+        return byShard.values();
+    }
+
+    Map<Integer, ShardRunner> byShard() {
+        return Collections.unmodifiableMap(byShard);
+    }
+
+    /** Sends an event to whichever incarnation of a shard is here, if any is. */
+    void tell(int shard, Consumer<Shard> event) {
+        ShardRunner runner = get(shard);
+        if (runner != null) {
+            runner.send(event);
+        }
+    }
+
+    /** Sends an event to one incarnation of a shard, if that is here. */
+    void tell(int shard, int incarnation, Consumer<Shard> event) {
+        ShardRunner runner = get(shard);
+        if (runner != null && runner.incarnation() == incarnation) {
+            runner.send(event);
+        }
+    }
+
+    void tellAll(Consumer<Shard> event) {
+        all().forEach(runner -> runner.send(event));
+    }
+
+    /** As {@link ShardRunner#awaitsTurn}. */
+    boolean awaitsTurn(int shard) {
+        ShardRunner runner = get(shard);
+        return runner != null && runner.awaitsTurn();
+    }
+}

@@ -1,0 +1,154 @@
+package idem.engine.host;
+
+import idem.engine.ports.Network;
+import idem.engine.ports.Room;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Offer;
+import idem.engine.protocol.Report;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
+import idem.engine.shard.Outlook;
+import idem.engine.shard.Surroundings;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Decides when the shards that come to a node are fetched and launched, and counts how they began. Those that come while other
+ * nodes are away start a few at a time, and only while they fit. The host calls it under its own lock.
+ */
+final class ShardStarter {
+    private static final System.Logger LOG = System.getLogger(ShardStarter.class.getName());
+
+    private final CompletableFuture<Surroundings> world;
+    private final Launcher launcher;
+    private final Network network;
+    private final Backlog backlog;
+    private final Consumer<String> outOfMemory;
+    private final Shelter shelter = new Shelter();
+    private final Intake intake;
+    private final long standbyBytes;
+    private long shardsStarted;
+    private long shardsRestored;
+    private long movesFromInterims;
+    private long recoveriesFromInterims;
+
+    /** Makes one that tells {@code outOfMemory}, on a worker, when the run must give the node up. */
+    ShardStarter(
+            CompletableFuture<Surroundings> world,
+            Launcher launcher,
+            Network network,
+            Backlog backlog,
+            HostSettings settings,
+            Consumer<String> outOfMemory) {
+        this.world = world;
+        this.launcher = launcher;
+        this.network = network;
+        this.backlog = backlog;
+        this.outOfMemory = outOfMemory;
+        intake = new Intake(settings.intakeBytes());
+        standbyBytes = settings.standbyBytes();
+    }
+
+    /** Any thread may call it. */
+    void useRoom(Room room) {
+        shelter.useRoom(room);
+    }
+
+    /** As {@link Shelter#sizeBytes}. Any thread may ask. */
+    long shelteredBytes() {
+        return shelter.sizeBytes();
+    }
+
+    /** As {@link Intake#passingBytes}. Any thread may ask. */
+    long passingBytes() {
+        return intake.passingBytes();
+    }
+
+    /** Fetches a checkpoint of a shard that is not here, and tells those who wait for that. */
+    void prefetch(Offer offer, List<Owner> owners) {
+        Offer.Id id = offer.id();
+        if (!offer.moving() && backlog.isSqueezed(standbyBytes)) {
+            launcher.prefetches().forget(id.shard());
+            return;
+        }
+        Owner owner = owners.get(id.shard());
+        if (owner.incarnation() == id.incarnation()) {
+            var _ = launcher.prefetch(offer).thenRun(() -> {
+                if (id.number() != Offer.Id.BY_COORDINATOR) {
+                    network.toHost(owner.node(), new Direction.Prefetched(id).toPacket());
+                }
+                if (offer.moving()) {
+                    network.toCoordinator(new Report.Prefetched(id.shard()).toPacket());
+                }
+            });
+        }
+    }
+
+    /** Launches a shard, now or when its turn comes. The run is {@code shortHanded} if some nodes are away. */
+    void start(Direction.Start start, ShardRunner runner, Outlook next, boolean shortHanded) {
+        if (shortHanded && runner.incarnation() > Course.FIRST_INCARNATION) {
+            launchIfItFits(start, runner, next);
+        } else {
+            launch(start, runner, next);
+        }
+    }
+
+    /** Launches the waiting shards that there is room to fetch by now. */
+    void advance() {
+        intake.advance();
+    }
+
+    void cancel(int shard) {
+        launcher.cancel(shard);
+        shelter.remove(shard);
+    }
+
+    Map<String, Long> counters() {
+        return Map.ofEntries(
+                Map.entry("shards_started", shardsStarted),
+                Map.entry("shards_restored", shardsRestored),
+                Map.entry("moves_from_interims", movesFromInterims),
+                Map.entry("recoveries_from_interims", recoveriesFromInterims));
+    }
+
+    private void launchIfItFits(Direction.Start start, ShardRunner runner, Outlook next) {
+        shelter.add(start.shard(), runner);
+        runner.send(_ -> {
+            if (shelter.mustGiveWay()) {
+                outOfMemory.accept(
+                        "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make"
+                                + " the program keep less");
+            }
+        });
+        if (launcher.prefetches().has(start.shard())) {
+            launch(start, runner, next);
+        } else {
+            intake.add(
+                    runner,
+                    launcher.bytesToFetch(start.checkpoint(), next.owners().size()),
+                    () -> launch(start, runner, next));
+        }
+    }
+
+    private void launch(Direction.Start start, ShardRunner runner, Outlook next) {
+        var _ = world.thenAccept(surroundings -> LOG.log(
+                Level.DEBUG,
+                () -> "starts shard " + start.shard() + ", with "
+                        + String.join(" ", surroundings.program().namesIn(start.shard()))));
+        boolean moving = launcher.prefetches().isMovingHere(start.shard());
+        boolean interim = launcher.launch(start.shard(), runner, next, start.checkpoint());
+        if (start.checkpoint().isEmpty() && !interim) {
+            shardsStarted++;
+        } else {
+            shardsRestored++;
+        }
+        if (interim) {
+            LOG.log(Level.DEBUG, () -> "shard " + start.shard() + " begins with an interim checkpoint");
+        }
+        movesFromInterims += interim && moving ? 1 : 0;
+        recoveriesFromInterims += interim && !moving ? 1 : 0;
+    }
+}
