@@ -122,7 +122,7 @@ final class FusedSlice implements FusedShards {
         visited = member;
         if (member.lastVisitor != sender) {
             member.lastVisitor = sender;
-            member.runner.hearFrom(new Parcel.Origin(sender.shard.index(), sender.runner.incarnation()));
+            member.runner.bystander().hearFrom(new Parcel.Origin(sender.shard.index(), sender.runner.incarnation()));
         }
         return member.shard.arrivals();
     }

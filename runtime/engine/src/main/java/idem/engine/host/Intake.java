@@ -28,7 +28,7 @@ final class Intake {
     }
 
     void advance() {
-        begun.removeIf(newcomer -> newcomer.runner.isStarted() || newcomer.runner.isDismissed());
+        begun.removeIf(newcomer -> newcomer.runner.status().isStarted() || newcomer.runner.isDismissed());
         waiting.removeIf(newcomer -> newcomer.runner.isDismissed());
         long bytes = begun.stream().mapToLong(Newcomer::bytes).sum();
         while (!waiting.isEmpty() && (begun.isEmpty() || bytes + waiting.element().bytes <= limitBytes)) {

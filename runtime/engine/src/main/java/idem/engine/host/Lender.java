@@ -18,12 +18,14 @@ final class Lender {
 
     /** Each shard gives the same part of what it has, so that they all stay as far ahead as each other. */
     static void lend(List<Lending.Share> shares, Collection<ShardRunner> runners) {
-        double allNs =
-                (double) runners.stream().mapToLong(ShardRunner::lendableNs).sum();
+        double allNs = (double) runners.stream()
+                .map(ShardRunner::status)
+                .mapToLong(ShardStatus::lendableNs)
+                .sum();
         double wantedNs = (double) shares.stream().mapToLong(Lending.Share::ns).sum();
         Queue<Rest> rests = new PriorityQueue<>(Comparator.comparingLong(rest -> -rest.ns));
         for (ShardRunner runner : runners) {
-            double part = (double) runner.lendableNs() / Math.max(1, allNs);
+            double part = (double) runner.status().lendableNs() / Math.max(1, allNs);
             rests.add(new Rest(runner, (long) (part * wantedNs), (long) (part * KEPT_NS)));
         }
         for (Lending.Share share : shares) {

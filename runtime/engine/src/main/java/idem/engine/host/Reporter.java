@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Decides when a host tells the coordinator how its shards stand. The host calls it under its own lock.
@@ -121,7 +122,7 @@ final class Reporter {
         reportedUnguarded = unguarded(runners);
         gaps = Math.min(
                 gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
-        Progress progress = runners.stream().map(ShardRunner::progress).reduce(Progress.NONE, Progress::plus);
+        Progress progress = statusesOf(runners).map(ShardStatus::progress).reduce(Progress.NONE, Progress::plus);
         List<ShardLoad> loads = runners.stream()
                 .map(runner -> runner.takeLoad(reportedNs))
                 .filter(Objects::nonNull)
@@ -153,9 +154,10 @@ final class Reporter {
     private Exposure exposureOf(Collection<ShardRunner> runners) {
         Exposure exposure = Exposure.NONE;
         for (ShardRunner runner : runners) {
-            exposure = exposure.plus(runner.isYetToTrim(standing.epoch()) ? 0 : runner.exposureNs());
+            exposure = exposure.plus(
+                    runner.isYetToTrim(standing.epoch()) ? 0 : runner.status().exposureNs());
         }
-        return runners.stream().anyMatch(ShardRunner::isAhead) ? exposure.whileAhead() : exposure;
+        return statusesOf(runners).anyMatch(ShardStatus::isAhead) ? exposure.whileAhead() : exposure;
     }
 
     private static Agreement agreementOf(Collection<ShardRunner> runners) {
@@ -166,11 +168,15 @@ final class Reporter {
     }
 
     private static long lendableNs(Collection<ShardRunner> runners) {
-        return runners.stream().mapToLong(ShardRunner::lendableNs).sum();
+        return statusesOf(runners).mapToLong(ShardStatus::lendableNs).sum();
     }
 
     private static long unguarded(Collection<ShardRunner> runners) {
-        return runners.stream().filter(ShardRunner::wantsSuccessor).count();
+        return statusesOf(runners).filter(ShardStatus::wantsSuccessor).count();
+    }
+
+    private static Stream<ShardStatus> statusesOf(Collection<ShardRunner> runners) {
+        return runners.stream().map(ShardRunner::status);
     }
 
     private boolean isIdle(Collection<ShardRunner> runners) {
@@ -178,8 +184,8 @@ final class Reporter {
         long total = 0;
         boolean idle = true;
         for (ShardRunner runner : runners) {
-            total += runner.activity();
-            idle &= runner.isIdle();
+            total += runner.status().activity();
+            idle &= runner.status().isIdle();
         }
         if (total != activity || !idle) {
             activity = total;

@@ -399,7 +399,7 @@ public final class RunHost implements AutoCloseable {
 
     private void reportStandbys() {
         List<Integer> wanted = runners.byShard().entrySet().stream()
-                .filter(runner -> runner.getValue().wantsSuccessor())
+                .filter(runner -> runner.getValue().status().wantsSuccessor())
                 .map(Map.Entry::getKey)
                 .toList();
         List<Offer.Id> held = launcher.prefetches().standbys();

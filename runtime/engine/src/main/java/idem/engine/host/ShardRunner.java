@@ -6,9 +6,6 @@ import idem.engine.insight.Silence;
 import idem.engine.placement.ShardLoad;
 import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
-import idem.engine.run.Owner;
-import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.scheduling.Work;
@@ -17,20 +14,17 @@ import idem.engine.shard.Driver;
 import idem.engine.shard.Shard;
 import idem.engine.trace.Birth;
 import idem.verifier.runtime.Exceptions;
-import java.util.List;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one incarnation of a shard on the node's workers, one slice at a time, and keeps its events until then. Events
- * that come while its state is being fetched wait too.
+ * that come while its state is being fetched wait too. Its {@link Throttle} decides whether the objects may run, and other
+ * threads learn how the shard stands from its {@link ShardStatus}.
  */
 final class ShardRunner implements Driver, Contention.Contender {
     /** A shard whose senders never stop must still get to run its objects. */
@@ -45,60 +39,34 @@ final class ShardRunner implements Driver, Contention.Contender {
     private static final int MOST_SUCCESSORS = 64;
 
     private static final int TICKS_BETWEEN_TIMERS = 5;
-    private static final int SLICES_BETWEEN_COUNTS = 8;
-
-    /** A shard that keeps a worker for so long and takes no mail is in a call that can't be suspended, or fused with one that is. */
-    private static final int TICKS_IN_LONG_CALL = 50;
 
     private final int incarnation;
     private final Birth birth;
     private final ShardScheduler.Seat workers;
-    private final Backlog backlog;
-    private final Backlog.Share share;
+    private final Throttle throttle;
+    private final ShardStatus status = new ShardStatus();
+    private final Bystander bystander = new Bystander();
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
 
     /** Set from the start, so that nothing runs before {@link #launch}. */
     private final AtomicBoolean scheduled = new AtomicBoolean(true);
 
-    /** The incarnations from which it has anything, in its state or in its mail. */
-    private final Set<Parcel.Origin> sources = ConcurrentHashMap.newKeySet();
-
-    private final AtomicInteger ticksInCall = new AtomicInteger();
     private final Runnable slice = this::slice;
     private volatile @Nullable Shard shard;
     private volatile @Nullable Thread worker;
-    private long backlogBytes;
     private @Nullable ShardRunner successor;
     private long usualTurnNs;
-    private int slices;
     private int ticks;
-    private boolean awaitsTasks;
     private long deniedNs;
 
     /** The error that ended the shard, until the host has been told. Telling it needs memory, and so may fail. */
     private volatile @Nullable Throwable breakdown;
 
-    /** Mail that is sent from now on is taken only from these. */
-    private volatile List<Owner> owners = List.of();
-
     private volatile String culprit = "";
     private volatile boolean dismissed;
     private volatile boolean fused;
     private volatile boolean wantsTick;
-    private volatile boolean paused;
-    private volatile boolean awaitsRoomForImage;
-    private volatile boolean idle;
-    private volatile boolean empty;
-    private volatile int accountedEpoch;
-    private volatile long activity;
-    private volatile long exposureNs;
-    private volatile long lendableNs;
-    private volatile boolean wantsSuccessor;
-    private volatile boolean ahead;
-    private volatile boolean behind;
-    private volatile boolean objectsWait;
-    private volatile Progress progress = Progress.NONE;
 
     /** The host, as its runners see it. They call it from any thread. */
     interface Overseer {
@@ -120,13 +88,20 @@ final class ShardRunner implements Driver, Contention.Contender {
         this.incarnation = incarnation;
         this.birth = birth;
         workers = scheduler.newSeat(() -> dismissed || hasMail());
-        this.backlog = backlog;
-        share = backlog.new Share();
+        throttle = new Throttle(backlog, overseer);
         this.overseer = overseer;
     }
 
     int incarnation() {
         return incarnation;
+    }
+
+    ShardStatus status() {
+        return status;
+    }
+
+    Bystander bystander() {
+        return bystander;
     }
 
     /** Says that the shard has lost work, which others are waiting for it to do again. */
@@ -160,38 +135,25 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** Sends an event that brings something from another shard. */
     void send(Parcel.Origin source, Consumer<Shard> event) {
-        if (!source.isFencedOffBy(owners)) {
-            hearFrom(source);
-        }
+        bystander.hearOfMail(source);
         send(event);
-    }
-
-    void hearFrom(Parcel.Origin source) {
-        if (!sources.contains(source)) {
-            sources.add(source);
-        }
-    }
-
-    /** Hears of owners that the shard was made with, or that are already in its mail. */
-    void follow(List<Owner> latest) {
-        owners = latest;
     }
 
     void tick() {
         reportBreakdown();
         if (worker != null || fused) {
-            ticksInCall.incrementAndGet();
+            bystander.tickInCall();
         }
         if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
             wantsTick = false;
             send(Shard::tick);
-        } else if (awaitsRoomForImage) {
+        } else if (throttle.awaitsRoomForImage()) {
             send(_ -> {});
         }
     }
 
     void resumeIfPaused() {
-        if (paused) {
+        if (isPaused()) {
             send(_ -> {});
         }
     }
@@ -204,17 +166,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** Says whether its part of the backlog is still that of an epoch before {@code epoch}. */
     boolean isYetToTrim(int epoch) {
-        return shard != null && accountedEpoch < epoch;
-    }
-
-    /** Says whether the shard has tasks, none of which is awaited yet. */
-    boolean isAhead() {
-        return ahead;
-    }
-
-    /** Says whether its state has been restored, and it has had its first events. */
-    boolean isStarted() {
-        return accountedEpoch > 0;
+        return shard != null && status.accountedEpoch() < epoch;
     }
 
     /** As {@link Shard#stateBytes}. */
@@ -229,45 +181,12 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** Says whether it is queued for more than its tasks. */
     boolean awaitsTurn() {
-        return isQueued() && (objectsWait || hasMail());
+        return isQueued() && (status.objectsWait() || hasMail());
     }
 
-    /** Says whether the shard is known never to have had an object. */
-    boolean isEmpty() {
-        return empty;
-    }
-
-    boolean isIdle() {
-        return idle;
-    }
-
-    /** A shard in a long call can't answer for itself, but has nothing to compare unless one of its sources has been replaced. */
     Agreement agreement() {
         Shard running = shard;
-        if (running == null || dismissed) {
-            return Agreement.NONE;
-        }
-        if (ticksInCall.get() >= TICKS_IN_LONG_CALL) {
-            List<Owner> latest = owners;
-            int epoch = Owner.latestIncarnation(latest);
-            if (epoch > Course.FIRST_INCARNATION
-                    && sources.stream().noneMatch(source -> source.isFencedOffBy(latest))) {
-                return running.agreementAsBystander(epoch);
-            }
-        }
-        return running.agreement();
-    }
-
-    long lendableNs() {
-        return lendableNs;
-    }
-
-    boolean wantsSuccessor() {
-        return wantsSuccessor;
-    }
-
-    long exposureNs() {
-        return exposureNs;
+        return running == null || dismissed ? Agreement.NONE : bystander.agreementOf(running);
     }
 
     @Override
@@ -282,7 +201,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     @Override
     public boolean isBehind() {
-        return behind;
+        return status.isBehind();
     }
 
     /** The host calls this and {@link #takeLoad} under its lock. */
@@ -296,14 +215,6 @@ final class ShardRunner implements Driver, Contention.Contender {
     ShardLoad takeLoad(long nowNs) {
         Shard running = shard;
         return running == null ? null : running.takeLoad(nowNs, deniedNs);
-    }
-
-    long activity() {
-        return activity;
-    }
-
-    Progress progress() {
-        return progress;
     }
 
     /** Says what the shard is using a core for, or null if it has none. */
@@ -338,7 +249,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     @Override
     public boolean isPaused() {
-        return paused;
+        return throttle.isPaused();
     }
 
     @Override
@@ -401,7 +312,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     @Nullable
     Shard joinFusionIfBrief() {
         Shard running = shard;
-        fused = running != null && !paused && usualTurnNs < running.tuning().briefTurnNs();
+        fused = running != null && !isPaused() && usualTurnNs < running.tuning().briefTurnNs();
         return fused ? running : null;
     }
 
@@ -418,7 +329,7 @@ final class ShardRunner implements Driver, Contention.Contender {
             guarded(turn);
             worker = null;
         }
-        return !dismissed && !paused;
+        return !dismissed && !isPaused();
     }
 
     void leaveFusion() {
@@ -433,7 +344,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     void takeMail(Shard running) {
-        ticksInCall.setRelease(0);
+        bystander.leaveCall();
         running.enter();
         for (int left = EVENTS_PER_SLICE; left > 0; left--) {
             Consumer<Shard> event = events.poll();
@@ -442,30 +353,17 @@ final class ShardRunner implements Driver, Contention.Contender {
             }
             event.accept(running);
         }
-        account(running);
-        empty = running.isEmpty();
-        exposureNs = running.exposureNs();
-        accountedEpoch = running.epoch();
-        awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
-        // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
-        running.setLacksRoom(lacksRoom);
-        awaitsTasks = running.hasTooManyTasks();
-        paused = lacksRoom || awaitsTasks;
-        if (awaitsTasks || !running.hasAwakeObjects()) {
-            share.stopWaiting();
-        } else if (lacksRoom) {
-            share.startWaiting();
-        }
-        if (!awaitsRoomForImage) {
+        throttle.account(running);
+        status.noteMailTaken(running);
+        throttle.review(running);
+        if (!throttle.awaitsRoomForImage()) {
             running.checkpointIfDue();
-            account(running);
+            throttle.account(running);
         }
     }
 
-    /** A checkpoint may hold what any incarnation sent. */
     private Shard noteSources(Shard built) {
-        built.sources().stream().forEach(source -> hearFrom(new Parcel.Origin(source, Course.FIRST_INCARNATION)));
+        bystander.hearOfState(built);
         return built;
     }
 
@@ -513,11 +411,9 @@ final class ShardRunner implements Driver, Contention.Contender {
             discard();
             return;
         }
-        Demand demand = running.demand(!paused);
-        ahead = demand.task() != null && !demand.task().awaited();
-        objectsWait = demand.objects();
-        behind = demand.objects() || demand.task() != null;
-        if (behind) {
+        Demand demand = running.demand(!isPaused());
+        status.noteDemand(demand);
+        if (demand.objects() || demand.task() != null) {
             // It stays marked as scheduled, or mail could queue a turn that knew nothing of the tasks.
             workers.execute(slice, demand);
         } else {
@@ -534,7 +430,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private void takeTurn(Shard running) {
         advance(running);
         for (int extra = 0;
-                extra < extraSlices(running) && successor == null && !paused && !dismissed && !workers.areWanted();
+                extra < extraSlices(running) && successor == null && !isPaused() && !dismissed && !workers.areWanted();
                 extra++) {
             advance(running);
         }
@@ -547,7 +443,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         return workers.work() == Work.TASKS
                 && successor == null
                 && !dismissed
-                && workers.isStillOldest(running.demand(!paused));
+                && workers.isStillOldest(running.demand(!isPaused()));
     }
 
     private static long extraSlices(Shard running) {
@@ -556,9 +452,9 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     private void advance(Shard running) {
         takeMail(running);
-        Work work = paused && workers.work() == Work.OBJECTS ? Work.NOTHING : workers.work();
+        Work work = isPaused() && workers.work() == Work.OBJECTS ? Work.NOTHING : workers.work();
         if (work == Work.OBJECTS) {
-            share.stopWaiting();
+            throttle.stopWaiting();
         }
         took(running, running.run(work));
         if (dismissed) {
@@ -566,7 +462,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
         // Where shards are queueing, no worker sleeps, and those that were just woken must take their places in the
         // queue.
-        if (!running.isRunnable() && !paused && running.tuning().briefTurnNs() > 0 && !workers.areWanted()) {
+        if (!running.isRunnable() && !isPaused() && running.tuning().briefTurnNs() > 0 && !workers.areWanted()) {
             successor = new FusedSlice(this, running).run();
         }
         if (!dismissed) {
@@ -576,29 +472,12 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     private void leave(Shard running) {
         running.leave();
-        account(running);
-        if (awaitsTasks && !running.hasTooManyTasks()) {
-            awaitsTasks = false;
+        throttle.account(running);
+        if (throttle.stopAwaitingTasks(running)) {
             resumeIfPaused();
         }
         wantsTick = running.hasTimers();
-        lendableNs = running.lendableNs();
-        wantsSuccessor = running.wantsSuccessor();
-        idle = running.isIdle();
-        long now = running.activity();
-        if (now != activity && (idle || ++slices % SLICES_BETWEEN_COUNTS == 0)) {
-            progress = running.progress();
-        }
-        activity = now;
-    }
-
-    private void account(Shard running) {
-        long bytes = running.backlogBytes();
-        share.set(bytes, running.queuedBytes(), running.unstoredBytes());
-        if (bytes != backlogBytes) {
-            overseer.backlogChanged();
-            backlogBytes = bytes;
-        }
+        status.noteTurnTaken(running);
     }
 
     private void discard() {
@@ -607,8 +486,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
         shard = null;
         events.clear();
-        share.set(0, 0, 0);
-        share.stopWaiting();
+        throttle.release();
         overseer.quiet();
     }
 

@@ -100,7 +100,7 @@ final class ViewAdopter {
             recentShards.clear();
             peopledShards.clear();
         }
-        runners.all().forEach(runner -> runner.follow(next.owners()));
+        runners.all().forEach(runner -> runner.bystander().follow(next.owners()));
         ownership.see(next);
         followers.backlog.see(next.standing());
         recentShards.addAll(runners.shards());
@@ -175,7 +175,7 @@ final class ViewAdopter {
         if (runner != null) {
             LOG.log(Level.DEBUG, () -> "stops shard " + shard);
             runner.dismiss();
-            if (!runner.isEmpty()) {
+            if (!runner.status().isEmpty()) {
                 peopledShards.add(shard);
             }
             starter.cancel(shard);

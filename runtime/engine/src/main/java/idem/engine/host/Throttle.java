@@ -1,0 +1,76 @@
+package idem.engine.host;
+
+import idem.engine.shard.Shard;
+
+/**
+ * Counts a shard's part of the node's {@link Backlog}, and pauses its objects while the node lacks room or the shard has too
+ * many tasks. The worker that has the shard calls it, but any thread may ask what the shard waits for.
+ */
+final class Throttle {
+    private final Backlog backlog;
+    private final Backlog.Share share;
+    private final ShardRunner.Overseer overseer;
+    private long backlogBytes;
+    private boolean awaitsTasks;
+    private volatile boolean paused;
+    private volatile boolean awaitsRoomForImage;
+
+    Throttle(Backlog backlog, ShardRunner.Overseer overseer) {
+        this.backlog = backlog;
+        share = backlog.new Share();
+        this.overseer = overseer;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** Says whether a checkpoint is due, and must wait until the node has room for its image. */
+    boolean awaitsRoomForImage() {
+        return awaitsRoomForImage;
+    }
+
+    void account(Shard running) {
+        long bytes = running.backlogBytes();
+        share.set(bytes, running.queuedBytes(), running.unstoredBytes());
+        if (bytes != backlogBytes) {
+            overseer.backlogChanged();
+            backlogBytes = bytes;
+        }
+    }
+
+    /** Decides whether the objects may run in this turn, and claims room for an image if a checkpoint is due. */
+    void review(Shard running) {
+        awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
+        // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
+        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
+        running.setLacksRoom(lacksRoom);
+        awaitsTasks = running.hasTooManyTasks();
+        paused = lacksRoom || awaitsTasks;
+        if (awaitsTasks || !running.hasAwakeObjects()) {
+            share.stopWaiting();
+        } else if (lacksRoom) {
+            share.startWaiting();
+        }
+    }
+
+    /** Gives up the shard's place among those that wait for room. */
+    void stopWaiting() {
+        share.stopWaiting();
+    }
+
+    /** Ends a wait for tasks if enough of them have finished, and says whether it did. */
+    boolean stopAwaitingTasks(Shard running) {
+        if (!awaitsTasks || running.hasTooManyTasks()) {
+            return false;
+        }
+        awaitsTasks = false;
+        return true;
+    }
+
+    /** Gives back all that a discarded shard had taken. */
+    void release() {
+        share.set(0, 0, 0);
+        share.stopWaiting();
+    }
+}
