@@ -102,6 +102,8 @@ class MiscompiledIntegersTest {
             forms.put("two masks", (start, _) -> maskedTwice(start));
             forms.put("shifts", (start, _) -> shifted(start));
             forms.put("after an unsigned test", (start, _) -> afterAnUnsignedTest(start));
+            forms.put("unsigned remainder", (start, _) -> reduced(start));
+            forms.put("mask of a long", (start, _) -> maskedAsLong(start));
             forms.put("short", HotCounters::asShort);
             forms.put("short by shifts", HotCounters::signExtended);
             return changing(forms, 40_000, 9, 32_760, -5, -40_000, 70_000);
@@ -154,6 +156,28 @@ class MiscompiledIntegersTest {
         private static int shifted(int start) {
             int sum = 0;
             for (int i = start & 0xffff, turns = 0; i > 0; i = (i - 1) << 17 >>> 17) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int reduced(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = Integer.remainderUnsigned(i - 1, 32_768)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int maskedAsLong(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (int) ((i - 1) & 0x7fffL)) {
                 sum += i;
                 if (++turns == 20) {
                     break;

@@ -16,7 +16,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Hides patterns of integer arithmetic that C2, the optimizing compiler of Java 25, gets wrong, and for which it has no
- * flag. Each is broken by adding {@link idem.verifier.runtime.Opaque a zero that it can't see} to one operand.
+ * flag. Each is broken by adding {@link idem.verifier.runtime.Opaque a zero that it can't see} to one value.
  *
  * <ul>
  *   <li><b>Comparisons.</b> C2 merges neighbouring tests of {@code (a, b)} and {@code (b, a)} even if only one is signed
@@ -24,7 +24,7 @@ import org.objectweb.asm.tree.MethodNode;
  *       {@code (a, b + 0)} and {@code (b, a + 0)}, which are no such pair.
  *   <li><b>Truncated counters.</b> C2 drops the truncation from {@code i = (i + 1) & 0x7fff}, {@code (short) (i + 1)} and
  *       {@code (i + 1) << 8 >> 8} if it believes that a loop's counter can't wrap, which it misjudges in three ways
- *       (JDK-8386591, JDK-8385855, JDK-8386830). With zero added, the counter has no constant step.
+ *       (JDK-8386591, JDK-8385855, JDK-8386830). With zero added to the result, the counter has no constant step.
  *   <li><b>Products.</b> In vectors, C2 multiplies only the low halves of two longs that it sees to fit 32 bits, and takes
  *       {@code x & c} for such a factor whenever the constant is negative (JDK-8384963).
  * </ul>
@@ -34,6 +34,9 @@ import org.objectweb.asm.tree.MethodNode;
 final class OpaqueOperands {
     private static final String OPAQUE = Substitutes.RUNTIME + "Opaque";
     private static final int COUNTER_MASK = 0x7fff;
+
+    private static final Set<String> NUMBER_CLASSES =
+            Set.of("java/lang/Integer", "java/lang/Long", "java/lang/Number", "java/lang/Math", "java/lang/StrictMath");
 
     private final InsnList code;
 
@@ -98,14 +101,23 @@ final class OpaqueOperands {
                     addLongZero(instruction);
                 }
             }
-            case Opcodes.INVOKESTATIC -> rewriteCall((MethodInsnNode) instruction);
+            case Opcodes.INVOKESTATIC, Opcodes.INVOKEVIRTUAL -> rewriteCall((MethodInsnNode) instruction);
             case Opcodes.LMUL -> {
                 if (literal(instruction.getPrevious()) == null) {
                     addLongZero(instruction);
                 }
             }
-            case Opcodes.I2S -> addIntZero(instruction);
-            case Opcodes.IAND, Opcodes.ISHR, Opcodes.IUSHR -> hideTruncation(instruction);
+            case Opcodes.I2S -> addIntZero(instruction.getNext());
+            case Opcodes.IAND, Opcodes.IREM, Opcodes.ISHR, Opcodes.IUSHR -> {
+                if (mayTruncateCounter(instruction.getOpcode(), instruction)) {
+                    addIntZero(instruction.getNext());
+                }
+            }
+            case Opcodes.LAND, Opcodes.LREM, Opcodes.LUSHR -> {
+                if (mayTruncateCounter(instruction.getOpcode(), instruction)) {
+                    addLongZero(instruction.getNext());
+                }
+            }
             default -> {}
         }
     }
@@ -132,37 +144,39 @@ final class OpaqueOperands {
         }
     }
 
-    /** The JDK's comparisons are inlined, and then are the program's own. */
+    /** These methods of the JDK's are inlined, and are then as good as the program's own arithmetic. */
     private void rewriteCall(MethodInsnNode call) {
-        if ((call.name.equals("compare") || call.name.equals("compareUnsigned"))
-                && literal(call.getPrevious()) == null) {
-            switch (call.owner) {
-                case "java/lang/Integer" -> addIntZero(call);
-                case "java/lang/Long" -> addLongZero(call);
-                default -> {}
+        if (!NUMBER_CLASSES.contains(call.owner)) {
+            return;
+        }
+        switch (call.name) {
+            case "compare", "compareUnsigned" -> {
+                if (literal(call.getPrevious()) == null) {
+                    addZero(call.desc.startsWith("(JJ)"), call);
+                }
             }
+            case "floorMod", "ceilMod", "remainderUnsigned" -> {
+                if (mayTruncateCounter(Opcodes.IREM, call)) {
+                    addZero(call.desc.endsWith(")J"), call.getNext());
+                }
+            }
+            case "shortValue" -> addIntZero(call.getNext());
+            default -> {}
         }
     }
 
-    /** A literal stays as it is, since C2 makes good use of it. Any other right operand may be the counter or a constant. */
-    private void hideTruncation(AbstractInsnNode operation) {
-        AbstractInsnNode right = operation.getPrevious();
-        Number literal = literal(right);
-        if (literal == null) {
-            addIntZero(operation);
-        } else if (mayTruncateCounter(operation.getOpcode(), literal.intValue())) {
-            addIntZero(right);
+    /** C2 makes a mask of a remainder, of two masks, and of a shift to the left and back, also by way of longs. */
+    private static boolean mayTruncateCounter(int opcode, AbstractInsnNode operation) {
+        Number right = literal(operation.getPrevious());
+        if (right == null) {
+            return true;
         }
-    }
-
-    private static boolean mayTruncateCounter(int opcode, int literal) {
-        int distance = literal & (Integer.SIZE - 1);
         return switch (opcode) {
-            // C2 joins two masks into one.
-            case Opcodes.IAND -> (literal & 0xffff) == COUNTER_MASK;
-            // It makes a mask of a shift to the left and back.
-            case Opcodes.IUSHR -> -1 >>> distance == COUNTER_MASK;
-            default -> distance == Byte.SIZE || distance == Short.SIZE;
+            case Opcodes.IAND, Opcodes.LAND -> (right.intValue() & 0xffff) == COUNTER_MASK;
+            case Opcodes.IREM, Opcodes.LREM -> Math.abs(right.longValue()) == COUNTER_MASK + 1;
+            case Opcodes.IUSHR -> -1 >>> right.intValue() == COUNTER_MASK;
+            case Opcodes.LUSHR -> -1L >>> right.intValue() == COUNTER_MASK;
+            default -> Set.of(Byte.SIZE, Short.SIZE).contains(right.intValue() & (Integer.SIZE - 1));
         };
     }
 
@@ -180,7 +194,15 @@ final class OpaqueOperands {
         };
     }
 
-    /** Adds zero to what is on top of the stack when {@code next} is reached. */
+    /** Adds zero to what is on top of the stack just before {@code next}. */
+    private void addZero(boolean isLong, AbstractInsnNode next) {
+        if (isLong) {
+            addLongZero(next);
+        } else {
+            addIntZero(next);
+        }
+    }
+
     private void addIntZero(AbstractInsnNode next) {
         code.insertBefore(next, new FieldInsnNode(Opcodes.GETSTATIC, OPAQUE, "intZero", "I"));
         code.insertBefore(next, new InsnNode(Opcodes.IADD));
