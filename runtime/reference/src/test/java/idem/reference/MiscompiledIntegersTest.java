@@ -5,6 +5,7 @@ import static idem.reference.HotJvm.assertAnswer;
 import idem.corpus.Scenario;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
@@ -219,6 +220,39 @@ class MiscompiledIntegersTest {
             }
             return sum;
         }
+    }
+
+    /** The two parts of the index cancel out, which C2 sees only when it is about to divide by the index's step. */
+    public static final class HotIndexes extends Scenario {
+        @Override
+        public Object compute() {
+            var sums = new TreeSet<Long>();
+            for (int call = 0; call < 20_000; call++) {
+                sums.add(new Sum().total);
+            }
+            try {
+                return Objects.checkIndex(7L, 7L);
+            } catch (IndexOutOfBoundsException _) {
+                return sums + ", and 7 is out of bounds";
+            }
+        }
+
+        private static final class Sum {
+            final long total;
+
+            Sum() {
+                long sum = 0;
+                for (int i = 0; i < 100; i++) {
+                    sum += i + Objects.checkIndex((long) (i << 10) - ((long) i << 10), 100);
+                }
+                total = sum;
+            }
+        }
+    }
+
+    @Test
+    void anIndexThatDoesNotGrowDoesNotCrashTheCompiler() throws Exception {
+        assertAnswer(HotIndexes.class, "[4950], and 7 is out of bounds");
     }
 
     @Test

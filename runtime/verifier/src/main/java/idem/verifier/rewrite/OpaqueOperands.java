@@ -24,7 +24,7 @@ import org.objectweb.asm.tree.MethodNode;
  *       {@code (a, b + 0)} and {@code (b, a + 0)}, which are no such pair.
  *   <li><b>Truncated counters.</b> C2 drops the truncation from {@code i = (i + 1) & 0x7fff}, {@code (short) (i + 1)} and
  *       {@code (i + 1) << 8 >> 8} if it believes that a loop's counter can't wrap, which it misjudges in three ways
- *       (JDK-8386591, JDK-8385855, JDK-8386830). With zero added to the result, the counter has no constant step.
+ *       (JDK-8386591, JDK-8385855, JDK-8386830). With zero added, the counter has no constant step.
  *   <li><b>Products.</b> In vectors, C2 multiplies only the low halves of two longs that it sees to fit 32 bits, and takes
  *       {@code x & c} for such a factor whenever the constant is negative (JDK-8384963).
  * </ul>
@@ -107,7 +107,8 @@ final class OpaqueOperands {
                     addLongZero(instruction);
                 }
             }
-            case Opcodes.I2S -> addIntZero(instruction.getNext());
+            // Added to the result, the zero would make a loop that stores shorts ten times as slow.
+            case Opcodes.I2S -> addIntZero(instruction);
             case Opcodes.IAND, Opcodes.IREM, Opcodes.ISHR, Opcodes.IUSHR -> {
                 if (mayTruncateCounter(instruction.getOpcode(), instruction)) {
                     addIntZero(instruction.getNext());
@@ -167,6 +168,9 @@ final class OpaqueOperands {
 
     /** C2 makes a mask of a remainder, of two masks, and of a shift to the left and back, also by way of longs. */
     private static boolean mayTruncateCounter(int opcode, AbstractInsnNode operation) {
+        if (isUsedUp(operation)) {
+            return false;
+        }
         Number right = literal(operation.getPrevious());
         if (right == null) {
             return true;
@@ -178,6 +182,18 @@ final class OpaqueOperands {
             case Opcodes.LUSHR -> -1L >>> right.intValue() == COUNTER_MASK;
             default -> Set.of(Byte.SIZE, Short.SIZE).contains(right.intValue() & (Integer.SIZE - 1));
         };
+    }
+
+    /** An index, the operand of a test, or a value that is cut shorter at once, does not become the counter. */
+    private static boolean isUsedUp(AbstractInsnNode operation) {
+        AbstractInsnNode next = operation.getNext();
+        if (literal(next) instanceof Integer mask && next.getNext().getOpcode() == Opcodes.IAND) {
+            return mask >= 0 && mask < COUNTER_MASK;
+        }
+        int opcode = next.getOpcode();
+        return opcode == Opcodes.I2B
+                || (opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
+                || (opcode >= Opcodes.IFEQ && opcode <= Opcodes.IFLE);
     }
 
     private static @Nullable Number literal(@Nullable AbstractInsnNode instruction) {
