@@ -7,6 +7,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
+- [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
@@ -69,6 +70,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [leaning-on-ratis](leaning-on-ratis.md): what still depends on Ratis's internals, and what pins it.
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
+- [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
 

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.transport.RunTag;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
@@ -30,9 +31,19 @@ public record RunRecord(
         @Tag(4) RunState state,
         @Tag(5) boolean cutShort,
         @Tag(6) Set<String> unconfirmed,
-        @Tag(12) boolean recomputing) {
+        @Tag(12) boolean recomputing,
+        @Tag(20) Ticket ticket) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
+
+    public RunRecord {
+        ticket = Objects.requireNonNullElse(ticket, Ticket.ALONE);
+    }
+
+    static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
+        Ticket ticket = alone ? Ticket.ALONE : Ticket.QUEUED;
+        return new RunRecord(id, submit.identity(), submit.origin(), submit.state(), false, Set.of(), false, ticket);
+    }
 
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
     static RunRecord restored(long id, RunListing listing) {
@@ -46,11 +57,27 @@ public record RunRecord(
                 RunState.stopped(stop.phase(), List.copyOf(byName.values()), stop.outcome(), stop.why()),
                 listing.wholeStop().isEmpty(),
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()),
-                false);
+                false,
+                Ticket.ALONE);
     }
 
+    /** Says whether it has yet to stop. It may be queued. */
     public boolean isRunning() {
         return state.phase() == Phase.RUNNING;
+    }
+
+    public boolean isQueued() {
+        return isRunning() && ticket.queued();
+    }
+
+    /** Says whether it is to have hosts and a coordinator. */
+    public boolean isAdmitted() {
+        return isRunning() && !ticket.queued();
+    }
+
+    /** Returns how packets name its present attempt. */
+    public long tag() {
+        return RunTag.of(id, identity, ticket.attempt());
     }
 
     public RunListing listing() {
@@ -68,7 +95,13 @@ public record RunRecord(
     }
 
     RunRecord with(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing);
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket);
+    }
+
+    /** An attempt that ends leaves its checkpoints to the next. */
+    RunRecord with(Ticket next) {
+        RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
+        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next);
     }
 
     /**
@@ -85,7 +118,7 @@ public record RunRecord(
                 return with(completed);
             }
             if (stop.phase() == Phase.FINISHED && (isGone(stop.outcome()) || lacksBytes(completed))) {
-                return new RunRecord(id, identity, origin, completed, cutShort, unconfirmed, true);
+                return new RunRecord(id, identity, origin, completed, cutShort, unconfirmed, true, ticket);
             }
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));

@@ -3,7 +3,9 @@ package idem.engine.tasks;
 import idem.engine.futures.FutureName;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.Trace;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of a shard's tasks on their way to a node that has less to do, or their results on the way back. A task's name
@@ -26,5 +28,5 @@ public sealed interface TaskLoan {
 
     record Call(FutureName name, String function, int[] argument) {}
 
-    record Result(FutureName name, int[] reply) {}
+    record Result(FutureName name, int[] reply, @Nullable Trace trace) {}
 }
