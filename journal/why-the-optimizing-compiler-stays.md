@@ -1,6 +1,6 @@
 # Why the optimizing compiler stays on
 
-The optimizing compiler of JDK 25.0.3, C2, has given wrong bytes in about a dozen ways, each of which has an entry whose name begins with `bug-jit`. Each is kept out by a flag or a rewrite.
+The optimizing compiler of JDK 25.0.3, C2, has given wrong bytes in about a dozen ways, each of which has an entry whose name begins with `bugs/jit`. Each is kept out by a flag or a rewrite.
 Most were found in a few hours of looking, so there are probably more. `-XX:TieredStopAtLevel=1` turns C2 off, and none of them showed with it.
 
 These are core-seconds of `bench/run small --set samples=4000 --nodes 1 --heap 2g --cores 1 --seed 1`, from one run each on a busy machine. They include the start of the JVM and the client, which hides some of each difference.
@@ -14,8 +14,7 @@ These are core-seconds of `bench/run small --set samples=4000 --nodes 1 --heap 2
 On `medium`, which is mostly the engine's work, the three flags made no clear difference: 67.3 and 69.3 core-seconds, and 93.1 and 91.2 with `--lanes`.
 Nor did they in a later pair of runs side by side, which had the rewrite of allocations too: 21.4 and 20.8 for the plain job above, and 21.1 and 19.7 with `--lanes` and 16,000 samples. So their cost is somewhere between nothing and a fifth.
 
-So C2 stays on, without the optional passes that have been wrong, since the main job would take at least twice as long without it. Whoever prefers the simpler compiler can have it with no other change:
-nodes and `idem verify` take the option from `IDEM_JAVA_OPTS`. A run that used C2 and is verified without it has been computed by both compilers.
+So C2 stays on, without the optional passes that have been wrong, since the main job would take at least twice as long without it. [The judge does without it](a-judge-without-c2.md), and so can a cluster.
 
 With these settings, some 15,000 generated methods on arrays, objects and strings, and 35,000 on arithmetic, range tests and loops, gave the same answers hot as cold on the reference.
 

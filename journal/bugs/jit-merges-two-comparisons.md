@@ -20,4 +20,4 @@ These were rejected, by reasoning alone:
 
 **Test.** `MiscompiledIntegersTest.aSignedComparisonIsNotMergedWithAnUnsignedOne`. Ten of its eleven forms were wrong.
 
-**Cost.** Four bytes of code, a load and an addition for each such comparison. See [the measurements](../why-the-optimizing-compiler-stays.md).
+**Cost.** Four bytes of code, a load and an addition for each such comparison. See [the measurements](../looking-for-faults-of-c2.md#what-the-new-rewrites-cost).

@@ -8,9 +8,13 @@ since it had the same compiler. The mask could also be an argument, the first op
 **Cause.** C2 drops the truncation of a counter that it believes can't wrap. It knows three: `& 0x7fff`, `<< 16 >> 16`, which is also a cast to `short`, and `<< 8 >> 8`. It takes the first for 16 bits (JDK-8386591),
 reads an unsigned test in front of the loop as a signed one (JDK-8385855), and takes an unknown range for an empty one (JDK-8386830). No flag turns this off.
 
-**Fix.** `OpaqueOperands` adds a zero that C2 can't see to an operand of each operation that could become such a truncation, so the counter has no constant step, and the loop is left as it is written.
-That closes all three. Restricting it to loops was rejected, since the step may be in a helper. Other literal masks and shifts are untouched.
+**Fix.** `OpaqueOperands` adds a zero that C2 can't see to each operation that could become such a truncation, so the counter has no constant step, and the loop is left as it is written.
+That closes all three. Restricting it to loops was rejected, since the step may be in a helper. Other literal masks and shifts are untouched, and so is a result that is used up at once, such as an index.
 
-**Test.** `MiscompiledIntegersTest.aCounterThatIsCutToFewerBitsStillWraps`.
+The first version knew only `&`, the right shifts and the cast. Within minutes [the generator](../looking-for-faults-of-c2.md) found that C2 also makes the mask out of `Integer.remainderUnsigned(i - 1, 32768)` and of
+`(int) ((i - 1) & 0x7fffL)`. So remainders, the same operations on longs, and the JDK's methods for them are covered too. The list comes from what we know of C2's rules, and is not proved complete.
+Adding the zero to the result of a cast to `short` made a loop that stores shorts fourteen times as slow, for a reason that we did not find. There it is added to the operand.
 
-**Cost.** Such loops are not unrolled. An `&` or a right shift of an int by a variable takes a load and an addition more. See [the measurements](../why-the-optimizing-compiler-stays.md).
+**Test.** `MiscompiledIntegersTest.aCounterThatIsCutToFewerBitsStillWraps`. Seven of its ten forms were wrong. The two with `short` counters and the one behind an unsigned test were not, but the generator has one with a wrong `<< 16 >> 16`.
+
+**Cost.** Such loops are not unrolled. An `&`, a `%` or a right shift by a variable takes a load and an addition more. See [the measurements](../looking-for-faults-of-c2.md#what-the-new-rewrites-cost).

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 final class FastOption {
     /**
      * Makes arithmetic two to three times as fast. It is off since the reference would then share the cluster's compiler,
-     * and could confirm its mistakes. Turn it on while developing. See journal/why-the-optimizing-compiler-stays.md.
+     * and could confirm its mistakes. Turn it on while developing. See journal/a-judge-without-c2.md.
      */
     @Option(
             names = "--fast",

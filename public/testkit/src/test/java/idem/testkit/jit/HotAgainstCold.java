@@ -30,7 +30,8 @@ final class HotAgainstCold {
         List<String> given = hot.run(folder, jvm);
         List<String> differences = new ArrayList<>();
         batch.bodies().forEach((name, body) -> {
-            List<String> line = right.stream().filter(l -> l.startsWith(name + " ")).toList();
+            List<String> line =
+                    right.stream().filter(l -> l.startsWith(name + " ")).toList();
             if (line.size() != 1 || !given.containsAll(line)) {
                 differences.add(name + " differs: " + body);
             }
