@@ -21,7 +21,7 @@ class MiscompiledIntegersTest {
             forms.forEach((name, form) -> {
                 for (int call = 0; call < 40_000; call++) {
                     int pair = call % first.length;
-                    int answer = form.applyAsInt(values[pair / values.length], values[pair % values.length]);
+                    int answer = answerOf(form, values[pair / values.length], values[pair % values.length]);
                     if (call < first.length) {
                         first[pair] = answer;
                     } else if (answer != first[pair]) {
@@ -30,6 +30,14 @@ class MiscompiledIntegersTest {
                 }
             });
             return changed;
+        }
+
+        private static int answerOf(IntBinaryOperator form, int a, int b) {
+            try {
+                return form.applyAsInt(a, b);
+            } catch (ArithmeticException _) {
+                return Integer.MIN_VALUE;
+            }
         }
     }
 
@@ -222,6 +230,124 @@ class MiscompiledIntegersTest {
         }
     }
 
+    /** In each form an earlier test shows that the counter has passed the value at which its loop would end. */
+    public static final class HotOvershoots extends HotForms {
+        @Override
+        public Object compute() {
+            Map<String, IntBinaryOperator> forms = new LinkedHashMap<>();
+            forms.put("dividing", (start, _) -> dividing(start));
+            forms.put("returning", (start, _) -> returning(start));
+            forms.put("until equal", HotOvershoots::untilEqual);
+            forms.put("until equal, as longs", (start, end) -> untilEqual((long) start, end));
+            forms.put("until a helper says so", (start, _) -> untilDone(start));
+            forms.put("with a moving bound", HotOvershoots::withAMovingBound);
+            forms.put("overflowing", (start, _) -> overflowing(start));
+            forms.put("overflowing before a break", (start, _) -> overflowingBeforeABreak(start));
+            return changing(forms, -9, -1, 2, 5, 100, Integer.MAX_VALUE - 50);
+        }
+
+        private static int dividing(int start) {
+            int sum = 0;
+            for (int i = start, turns = 0; i <= 1; i--) {
+                sum += 1000 / i;
+                if (++turns > 3) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int returning(int start) {
+            int sum = 0;
+            for (int i = start, turns = 0; i <= 1; i--) {
+                if (i == 0) {
+                    return 7777;
+                }
+                sum += i;
+                if (++turns > 3) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int untilEqual(int start, int end) {
+            int sum = 0;
+            if (start >= end) {
+                int i = start;
+                do {
+                    sum = sum * 3 + 1;
+                } while (sum < 1000 && ++i != end);
+            }
+            return sum;
+        }
+
+        private static int untilEqual(long start, long end) {
+            int sum = 0;
+            if (start >= end) {
+                long i = start;
+                do {
+                    sum = sum * 3 + 1;
+                } while (sum < 1000 && ++i != end);
+            }
+            return sum;
+        }
+
+        private static int untilDone(int start) {
+            int sum = 0;
+            if (start >= 5) {
+                int i = start;
+                do {
+                    sum = sum * 3 + 1;
+                } while (sum < 1000 && !isDone(++i));
+            }
+            return sum;
+        }
+
+        private static boolean isDone(int i) {
+            return i == 5;
+        }
+
+        private static int withAMovingBound(int start, int stop) {
+            int sum = 0;
+            if (start >= stop) {
+                for (int i = start; sum < 1000; i++) {
+                    if (i + 1 == stop) {
+                        return 7777;
+                    }
+                    sum = sum * 3 + 1;
+                }
+            }
+            return sum;
+        }
+
+        private static int overflowing(int start) {
+            int sum = 0;
+            if (start >= 5) {
+                int i = start;
+                do {
+                    sum = sum * 3 + 1;
+                    i += 1000;
+                } while (sum < 1000 && i < 5);
+            }
+            return sum;
+        }
+
+        private static int overflowingBeforeABreak(int start) {
+            int sum = 0;
+            if (start >= 5) {
+                for (int i = start; ; ) {
+                    sum = sum * 3 + 1;
+                    i += 1000;
+                    if (sum >= 1000 || i >= 5) {
+                        break;
+                    }
+                }
+            }
+            return sum;
+        }
+    }
+
     /** The two parts of the index cancel out, which C2 sees only when it is about to divide by the index's step. */
     public static final class HotIndexes extends Scenario {
         @Override
@@ -253,6 +379,11 @@ class MiscompiledIntegersTest {
     @Test
     void anIndexThatDoesNotGrowDoesNotCrashTheCompiler() throws Exception {
         assertAnswer(HotIndexes.class, "[4950], and 7 is out of bounds");
+    }
+
+    @Test
+    void aCounterThatStartsPastItsBoundRunsOn() throws Exception {
+        assertAnswer(HotOvershoots.class, "[]");
     }
 
     @Test
