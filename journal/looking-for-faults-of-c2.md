@@ -33,7 +33,10 @@ Operands are often reused within a method, since most of C2's rules need the sam
 | with our flags, but not rewritten | 2,500 | 19 |
 | after the first version of the new rewrites | a few thousand | 3, all of them [masks that C2 makes out of other code](bugs/jit-misses-a-counters-wrap.md) |
 | after the second | 14,250, and 6,000 of comparisons and counters alone | 0 |
-| after it was narrowed, as it is now | FINAL | 0 |
+| after it was narrowed | 11,750 | 1, which was [a new fault](bugs/jit-ends-a-loop-that-starts-past-its-bound.md) |
+| with the flag for that, as now | FINAL | 0 |
+
+The generator was still finding faults in its first hour, so there are probably more.
 
 ## What the new rewrites cost
 

@@ -84,6 +84,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-clones-without-the-fields](jit-clones-without-the-fields.md): A clone had garbage in its fields.
 - [jit-compresses-the-sign-bit-wrongly](jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-crashes-on-a-long-index](jit-crashes-on-a-long-index.md): A check of a long index in a loop crashed the JVM.
+- [jit-ends-a-loop-that-starts-past-its-bound](jit-ends-a-loop-that-starts-past-its-bound.md): A loop that counted down from -9 divided by zero.
 - [jit-folds-a-range-test-wrongly](jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
 - [jit-joins-the-wrong-strings](jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-loses-a-store-beside-an-allocation](jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.

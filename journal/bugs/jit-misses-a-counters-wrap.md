@@ -15,6 +15,6 @@ The first version knew only `&`, the right shifts and the cast. Within minutes [
 `(int) ((i - 1) & 0x7fffL)`. So remainders, the same operations on longs, and the JDK's methods for them are covered too. The list comes from what we know of C2's rules, and is not proved complete.
 Adding the zero to the result of a cast to `short` made a loop that stores shorts fourteen times as slow, for a reason that we did not find. There it is added to the operand.
 
-**Test.** `MiscompiledIntegersTest.aCounterThatIsCutToFewerBitsStillWraps`. Seven of its ten forms were wrong. The two with `short` counters and the one behind an unsigned test were not, but the generator has one with a wrong `<< 16 >> 16`.
+**Test.** `MiscompiledIntegersTest.aCounterThatIsCutToFewerBitsStillWraps`. Seven of its ten forms were wrong. The two with `short` counters and the one behind an unsigned test were not.
 
 **Cost.** Such loops are not unrolled. An `&`, a `%` or a right shift by a variable takes a load and an addition more. See [the measurements](../looking-for-faults-of-c2.md#what-the-new-rewrites-cost).

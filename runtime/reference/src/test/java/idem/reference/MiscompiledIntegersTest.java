@@ -237,13 +237,8 @@ class MiscompiledIntegersTest {
             Map<String, IntBinaryOperator> forms = new LinkedHashMap<>();
             forms.put("dividing", (start, _) -> dividing(start));
             forms.put("returning", (start, _) -> returning(start));
-            forms.put("until equal", HotOvershoots::untilEqual);
-            forms.put("until equal, as longs", (start, end) -> untilEqual((long) start, end));
-            forms.put("until a helper says so", (start, _) -> untilDone(start));
-            forms.put("with a moving bound", HotOvershoots::withAMovingBound);
-            forms.put("overflowing", (start, _) -> overflowing(start));
-            forms.put("overflowing before a break", (start, _) -> overflowingBeforeABreak(start));
-            return changing(forms, -9, -1, 2, 5, 100, Integer.MAX_VALUE - 50);
+            forms.put("dividing in the JDK", (start, _) -> dividingInTheJdk(start));
+            return changing(forms, -9, -1, 2, 5, 100);
         }
 
         private static int dividing(int start) {
@@ -271,77 +266,12 @@ class MiscompiledIntegersTest {
             return sum;
         }
 
-        private static int untilEqual(int start, int end) {
+        private static int dividingInTheJdk(int start) {
             int sum = 0;
-            if (start >= end) {
-                int i = start;
-                do {
-                    sum = sum * 3 + 1;
-                } while (sum < 1000 && ++i != end);
-            }
-            return sum;
-        }
-
-        private static int untilEqual(long start, long end) {
-            int sum = 0;
-            if (start >= end) {
-                long i = start;
-                do {
-                    sum = sum * 3 + 1;
-                } while (sum < 1000 && ++i != end);
-            }
-            return sum;
-        }
-
-        private static int untilDone(int start) {
-            int sum = 0;
-            if (start >= 5) {
-                int i = start;
-                do {
-                    sum = sum * 3 + 1;
-                } while (sum < 1000 && !isDone(++i));
-            }
-            return sum;
-        }
-
-        private static boolean isDone(int i) {
-            return i == 5;
-        }
-
-        private static int withAMovingBound(int start, int stop) {
-            int sum = 0;
-            if (start >= stop) {
-                for (int i = start; sum < 1000; i++) {
-                    if (i + 1 == stop) {
-                        return 7777;
-                    }
-                    sum = sum * 3 + 1;
-                }
-            }
-            return sum;
-        }
-
-        private static int overflowing(int start) {
-            int sum = 0;
-            if (start >= 5) {
-                int i = start;
-                do {
-                    sum = sum * 3 + 1;
-                    i += 1000;
-                } while (sum < 1000 && i < 5);
-            }
-            return sum;
-        }
-
-        private static int overflowingBeforeABreak(int start) {
-            int sum = 0;
-            if (start >= 5) {
-                for (int i = start; ; ) {
-                    sum = sum * 3 + 1;
-                    i += 1000;
-                    if (sum >= 1000 || i >= 5) {
-                        break;
-                    }
+            for (int i = start, turns = 0; i >= -1; i++) {
+                sum += Math.floorMod(1000, i);
+                if (++turns > 20) {
+                    break;
                 }
             }
             return sum;

@@ -1,5 +1,6 @@
 package idem.verifier.rewrite;
 
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -24,9 +25,6 @@ import org.objectweb.asm.tree.MethodNode;
  *   <li><b>Truncated counters.</b> C2 drops the truncation from {@code i = (i + 1) & 0x7fff}, {@code (short) (i + 1)} and
  *       {@code (i + 1) << 8 >> 8} if it believes that a loop's counter can't wrap, which it misjudges in three ways
  *       (JDK-8386591, JDK-8385855, JDK-8386830). With zero added, the counter has no constant step.
- *   <li><b>Counters that are past their bound.</b> C2 counts a loop by {@code i != n}, or by the test of a {@code do} loop,
- *       once it has checked that the counter starts short of the bound. It takes any earlier comparison of the two for that
- *       check, even one that proved the opposite. Such tests get a zero of their own, which no other comparison has.
  *   <li><b>Products.</b> In vectors, C2 multiplies only the low halves of two longs that it sees to fit 32 bits, and takes
  *       {@code x & c} for such a factor whenever the constant is negative (JDK-8384963).
  * </ul>
@@ -42,32 +40,67 @@ final class OpaqueOperands {
 
     private final InsnList code;
 
-    private final LoopTests loopTests;
+    /** C2 optimizes a loop only if its bound stays the same, which it can't tell of a zero that any call might change. */
+    private final Set<AbstractInsnNode> loopTests = new HashSet<>();
 
     private OpaqueOperands(InsnList code) {
         this.code = code;
-        loopTests = new LoopTests(code);
     }
 
     static void addTo(MethodNode method) {
         var operands = new OpaqueOperands(method.instructions);
-        for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        AbstractInsnNode[] instructions = method.instructions.toArray();
+        for (AbstractInsnNode instruction : instructions) {
+            operands.noteIfLoop(instruction);
+        }
+        for (AbstractInsnNode instruction : instructions) {
             operands.rewrite(instruction);
         }
     }
 
-    private void rewrite(AbstractInsnNode instruction) {
-        boolean needsZero = (LoopTests.comparesInts(instruction) || instruction.getOpcode() == Opcodes.LCMP)
-                && needsZeroToCompare(instruction);
-        if (LoopTests.comparesInts(instruction)) {
-            mirror((JumpInsnNode) instruction);
+    /** A loop's test is its jump back if that compares two values, or else the first such comparison that leaves it. */
+    private void noteIfLoop(AbstractInsnNode instruction) {
+        if (!(instruction instanceof JumpInsnNode back) || code.indexOf(back.label) > code.indexOf(back)) {
+            return;
         }
-        if (loopTests.isUnusual(instruction)) {
-            addZeroOfLoops(instruction);
-        } else if (needsZero) {
-            addZero(instruction.getOpcode() == Opcodes.LCMP, instruction);
+        AbstractInsnNode test = comparisonOf(back);
+        for (AbstractInsnNode at = back.label; test == null && !at.equals(back); at = at.getNext()) {
+            if (at instanceof JumpInsnNode exit && code.indexOf(exit.label) > code.indexOf(back)) {
+                test = comparisonOf(exit);
+            }
+        }
+        if (test != null) {
+            loopTests.add(test);
+        }
+    }
+
+    private static @Nullable AbstractInsnNode comparisonOf(JumpInsnNode jump) {
+        if (comparesInts(jump)) {
+            return jump;
+        }
+        AbstractInsnNode previous = jump.getPrevious();
+        return previous != null && previous.getOpcode() == Opcodes.LCMP ? previous : null;
+    }
+
+    private static boolean comparesInts(AbstractInsnNode instruction) {
+        return instruction.getOpcode() >= Opcodes.IF_ICMPEQ && instruction.getOpcode() <= Opcodes.IF_ICMPLE;
+    }
+
+    private void rewrite(AbstractInsnNode instruction) {
+        if (comparesInts(instruction)) {
+            boolean needsZero = needsZeroToCompare(instruction);
+            mirror((JumpInsnNode) instruction);
+            if (needsZero) {
+                addIntZero(instruction);
+            }
+            return;
         }
         switch (instruction.getOpcode()) {
+            case Opcodes.LCMP -> {
+                if (needsZeroToCompare(instruction)) {
+                    addLongZero(instruction);
+                }
+            }
             case Opcodes.INVOKESTATIC, Opcodes.INVOKEVIRTUAL -> rewriteCall((MethodInsnNode) instruction);
             case Opcodes.LMUL -> {
                 if (literal(instruction.getPrevious()) == null) {
@@ -90,16 +123,13 @@ final class OpaqueOperands {
         }
     }
 
-    /**
-     * C2 moves a constant to the right of every test, so two tests against one are never in opposite orders. And it optimizes
-     * a loop only if its bound stays the same, which it can't tell of a zero that any call might change.
-     */
+    /** C2 moves a constant to the right of every test, so two tests against one are never in opposite orders. */
     private boolean needsZeroToCompare(AbstractInsnNode comparison) {
         AbstractInsnNode right = comparison.getPrevious();
         boolean hasLiteral = literal(right) != null
                 || ((right.getOpcode() == Opcodes.ILOAD || right.getOpcode() == Opcodes.LLOAD)
                         && literal(right.getPrevious()) != null);
-        return !hasLiteral && !loopTests.isUsual(comparison);
+        return !hasLiteral && !loopTests.contains(comparison);
     }
 
     /**
@@ -187,15 +217,6 @@ final class OpaqueOperands {
         } else {
             addIntZero(next);
         }
-    }
-
-    private void addZeroOfLoops(AbstractInsnNode test) {
-        boolean isLong = Set.of(Opcodes.LCMP, Opcodes.LDIV, Opcodes.LREM).contains(test.getOpcode());
-        code.insertBefore(
-                test,
-                new FieldInsnNode(
-                        Opcodes.GETSTATIC, OPAQUE, isLong ? "longZeroOfLoops" : "intZeroOfLoops", isLong ? "J" : "I"));
-        code.insertBefore(test, new InsnNode(isLong ? Opcodes.LADD : Opcodes.IADD));
     }
 
     private void addIntZero(AbstractInsnNode next) {

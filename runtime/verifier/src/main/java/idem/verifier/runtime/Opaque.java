@@ -8,8 +8,6 @@ package idem.verifier.runtime;
 public final class Opaque {
     public static int intZero;
     public static long longZero;
-    public static int intZeroOfLoops;
-    public static long longZeroOfLoops;
 
     private Opaque() {}
 }
