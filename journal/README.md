@@ -6,8 +6,14 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## Programs
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
+- [parquet](parquet.md): which libraries read and write tables, and how their bytes are kept the same.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
+- [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
+- [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
+- [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
+- [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
+- [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
 - [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
@@ -103,6 +109,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
+- [a-release](a-release.md): the tarball, the one place for the version, and how a new project finds its jars.
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
@@ -123,6 +130,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-reviews-scripts](the-reviews-scripts.md): what the scripts of the 124 bugs say after the last fixes.
 - [promises-at-e9113150](promises-at-e9113150.md): the same after the last fixes.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
+- [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).

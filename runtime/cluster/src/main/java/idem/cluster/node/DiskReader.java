@@ -3,8 +3,11 @@ package idem.cluster.node;
 import idem.cluster.consensus.ratis.SeatArchive;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.local.Folders;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.store.LastingFiles;
+import idem.cluster.transport.BadSetupException;
+import idem.cluster.upgrade.Importer;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,16 +28,45 @@ public record DiskReader(Path root) {
 
     public DiskContents contents() throws IOException {
         FolderFormat.require(root);
+        if (FolderFormat.of(root) < FolderFormat.CURRENT) {
+            return contentsOfOldFolder();
+        }
+        if (Importer.isUnfinished(root)) {
+            throw new BadSetupException(
+                    root + " is being imported into this build's format; start its node, which finishes that");
+        }
+        return contents(this, new ArrayList<>());
+    }
 
+    /** Imports the records into a scratch folder, and reads those. */
+    private DiskContents contentsOfOldFolder() throws IOException {
+        Importer old = Importer.read(root);
+        Path scratch = Files.createTempDirectory("idem-import");
+        try {
+            old.writeTo(scratch);
+            List<String> unreadable = new ArrayList<>(old.failures());
+            unreadable.addAll(old.damaged());
+            DiskContents contents = new DiskReader(scratch).contents(this, unreadable);
+            if (contents.runs().isEmpty() && !old.failures().isEmpty()) {
+                throw new BadSetupException(root + " was written by another build of Idem, and this one can't read "
+                        + String.join(", ", old.failures()) + "; check the disk, or use that build");
+            }
+            return contents;
+        } finally {
+            Folders.delete(scratch);
+        }
+    }
+
+    /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
+    private DiskContents contents(DiskReader blobs, List<String> unreadable) {
         List<SeatArchive> seats = SeatArchive.readAll(DataFolder.controlIn(root));
-        List<String> unreadable = new ArrayList<>();
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         // The index comes after the seats, whose runs may be moving into it.
         List<RunListing> indexed =
                 ResultIndex.read(DataFolder.indexIn(root), unreadable::add).toList();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
-                hashes(unreadable),
+                blobs.hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
                 unreadable);
