@@ -111,6 +111,8 @@ class MiscompiledIntegersTest {
             forms.put("two masks", (start, _) -> maskedTwice(start));
             forms.put("shifts", (start, _) -> shifted(start));
             forms.put("after an unsigned test", (start, _) -> afterAnUnsignedTest(start));
+            forms.put("three shifts", (start, _) -> shiftedInSteps(start));
+            forms.put("unsigned quotient", (start, _) -> divided(start));
             forms.put("unsigned remainder", (start, _) -> reduced(start));
             forms.put("mask of a long", (start, _) -> maskedAsLong(start));
             forms.put("short", HotCounters::asShort);
@@ -165,6 +167,32 @@ class MiscompiledIntegersTest {
         private static int shifted(int start) {
             int sum = 0;
             for (int i = start & 0xffff, turns = 0; i > 0; i = (i - 1) << 17 >>> 17) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int shiftedInSteps(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = halved((i - 1) << 17 >>> 16)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int halved(int value) {
+            return value >>> 1;
+        }
+
+        private static int divided(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = Integer.divideUnsigned((i - 1) << 17, 1 << 17)) {
                 sum += i;
                 if (++turns == 20) {
                     break;

@@ -38,6 +38,9 @@ final class OpaqueOperands {
     private static final Set<String> NUMBER_CLASSES =
             Set.of("java/lang/Integer", "java/lang/Long", "java/lang/Number", "java/lang/Math", "java/lang/StrictMath");
 
+    private static final Set<Integer> FINAL_USES =
+            Set.of(Opcodes.I2B, Opcodes.IXOR, Opcodes.LXOR, Opcodes.I2F, Opcodes.I2D, Opcodes.L2F, Opcodes.L2D);
+
     private final InsnList code;
 
     /** C2 optimizes a loop only if its bound stays the same, which it can't tell of a zero that any call might change. */
@@ -161,12 +164,12 @@ final class OpaqueOperands {
                     addZero(call.desc.endsWith(")J"), call.getNext());
                 }
             }
-            case "shortValue" -> addIntZero(call.getNext());
+            case "divideUnsigned", "shortValue" -> addZero(call.desc.endsWith(")J"), call.getNext());
             default -> {}
         }
     }
 
-    /** C2 makes a mask of a remainder, of two masks, and of a shift to the left and back, also by way of longs. */
+    /** C2 makes a mask of a remainder, of two masks, and of shifts to the left and back, also by way of longs. */
     private static boolean mayTruncateCounter(int opcode, AbstractInsnNode operation) {
         if (isUsedUp(operation)) {
             return false;
@@ -178,20 +181,21 @@ final class OpaqueOperands {
         return switch (opcode) {
             case Opcodes.IAND, Opcodes.LAND -> (right.intValue() & 0xffff) == COUNTER_MASK;
             case Opcodes.IREM, Opcodes.LREM -> Math.abs(right.longValue()) == COUNTER_MASK + 1;
-            case Opcodes.IUSHR -> -1 >>> right.intValue() == COUNTER_MASK;
-            case Opcodes.LUSHR -> -1L >>> right.intValue() == COUNTER_MASK;
+            // C2 joins unsigned shifts, so any that leaves enough bits may be a part of the one back.
+            case Opcodes.IUSHR -> Integer.compareUnsigned(-1 >>> right.intValue(), COUNTER_MASK) >= 0;
+            case Opcodes.LUSHR -> Long.compareUnsigned(-1L >>> right.intValue(), COUNTER_MASK) >= 0;
             default -> Set.of(Byte.SIZE, Short.SIZE).contains(right.intValue() & (Integer.SIZE - 1));
         };
     }
 
-    /** An index, the operand of a test, or a value that is cut shorter at once, does not become the counter. */
+    /** An index, or a value that is at once tested, mixed with another, made real or cut shorter, does not become the counter. */
     private static boolean isUsedUp(AbstractInsnNode operation) {
         AbstractInsnNode next = operation.getNext();
         if (literal(next) instanceof Integer mask && next.getNext().getOpcode() == Opcodes.IAND) {
             return mask >= 0 && mask < COUNTER_MASK;
         }
         int opcode = next.getOpcode();
-        return opcode == Opcodes.I2B
+        return FINAL_USES.contains(opcode)
                 || (opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
                 || (opcode >= Opcodes.IFEQ && opcode <= Opcodes.IFLE);
     }
