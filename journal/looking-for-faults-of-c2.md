@@ -34,7 +34,8 @@ Operands are often reused within a method, since most of C2's rules need the sam
 | after the first version of the new rewrites | a few thousand | 3, all of them [masks that C2 makes out of other code](bugs/jit-misses-a-counters-wrap.md) |
 | after the second | 14,250, and 6,000 of comparisons and counters alone | 0 |
 | after it was narrowed | 11,750 | 1, which was [a new fault](bugs/jit-ends-a-loop-that-starts-past-its-bound.md) |
-| with the flag for that, as now | FINAL | 0 |
+| with the flag for that | 13,500 | 0, though a review then found two more masks by hand |
+| with those hidden, as now | 2,250, and 4,000 of counters alone | 0 |
 
 The generator was still finding faults in its first hour, so there are probably more.
 
@@ -62,3 +63,4 @@ What there is to win back lies in the older flags: vectors give 6 to 30 times on
 With `SplitIfBlocks` it took 15. We believe that C2 makes most conditional moves in that pass.
 
 Before the rewrite of truncations spared results that are used up at once, the table took 0.72 and the bytes 0.65.
+The columns were measured before that rewrite took in most unsigned shifts. Since then the table, whose hash has one, takes 0.53. The sampling is still untouched, and took 1.24.
