@@ -12,6 +12,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
 - [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
+- [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
+- [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
+- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.
@@ -85,6 +88,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [taking-turns](taking-turns.md): shards that share a worker for a slice, where a small program starts, and what short rounds still cost.
 - [baseline](baseline.md): the first commit that did the main job, against which later ones are measured.
 - [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.
+- [million-profile](million-profile.md): what a request costs among a million objects, stage by stage.
 - [runs-and-sorting](runs-and-sorting.md): runs of flat requests, a merge that sorts, and queues that are packed and stored once.
 - [one-log-for-each-pair](one-log-for-each-pair.md): batches that are written once and read in place, a merge that sorts an index, and why `flood` is still not at half.
 - [one-write-a-round](one-write-a-round.md): epochs without probes, values along the grid, paced uploads, and why a period still costs 700 KB.

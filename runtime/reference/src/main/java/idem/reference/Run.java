@@ -3,6 +3,7 @@ package idem.reference;
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
@@ -36,6 +37,7 @@ final class Run {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Motion motion;
+    final Consumer<LogMessage> log;
     final RequestTypes requestTypes = new RequestTypes();
     final Set<Lane> fullLanes = ConcurrentHashMap.newKeySet();
 
@@ -59,7 +61,9 @@ final class Run {
             ResultSink results,
             OptionalLong perturbation,
             Map<Long, Consumer<Served>> tracers,
-            @Nullable Relief relief) {
+            @Nullable Relief relief,
+            Consumer<LogMessage> log) {
+        this.log = log;
         this.motion = new Motion(relief);
         this.program = program;
         this.results = results;
