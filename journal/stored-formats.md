@@ -58,4 +58,7 @@ delete results that it can no longer name. So the importer ends each with bytes 
   and 114 for format 3. Each time the next start gave the same files as an import that was not cut off. No power cut was simulated.
 - Besides the four frozen clusters in the tests, the same tests passed once on clusters of the three other layouts of format 1 (c061262e, 637fe9ac and 91c95213), and on
   clusters of formats 0 and 3 with about 3,500 entries.
-- No frozen cluster has stranded or disputed results, or a voter with an uncommitted entry that the others lack.
+- Eight node processes of format 0, and of format 3, were killed and started with this build, one of them late. The results were the same, `verify` confirmed the old manifest,
+  and within 25 s of the last node's joining each result had gone from one or two of the five voters to four.
+- In another such cluster of format 3, the logs spanned three terms, a deposed leader had a shorter one, and one log had a damaged byte. It served the same results.
+- Stranded and disputed results are tested only as single records (`RareRecordsTest`). No test has shown Raft overwriting an uncommitted entry of an imported log.
