@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Steers one run from the control group's leader. It calls for checkpoints, commits epochs and finds the end. Where shards
- * run is up to its {@link Placer}, which results are saved to its {@link ResultCommitter}, and what follows when a node is
+ * run is up to its {@link ShardMover}, which results are saved to its {@link ResultCommitter}, and what follows when a node is
  * full to its {@link MemoryPolicy}.
  *
  * <p>It keeps nothing that the next leader can't learn again from the hosts' reports, and it acts only by proposing
@@ -43,7 +43,7 @@ public final class Coordinator {
     private final Proposer proposer;
     private final NodePool pool;
     private final Announcer announcer;
-    private final Placer placer;
+    private final ShardMover mover;
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
@@ -72,9 +72,9 @@ public final class Coordinator {
         proposer = new Proposer(this, propose);
         pool = new NodePool(nanoClock);
         announcer = new Announcer(network, pool, nanoClock);
-        placer = new Placer(network, proposer, pool, nanoClock, nowNs);
+        mover = new ShardMover(network, proposer, pool, nanoClock, nowNs);
         results = new ResultCommitter(network, proposer, nowNs);
-        memory = new MemoryPolicy(network, proposer, pool, placer);
+        memory = new MemoryPolicy(network, proposer, pool, mover);
         scheduler = new CheckpointScheduler(nowNs);
         runningSinceNs = nowNs;
     }
@@ -125,7 +125,7 @@ public final class Coordinator {
             announcer.announce(views, previous, checkpointWanted);
         }
         decide(known);
-        placer.lendTasks();
+        mover.lendTasks();
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -135,8 +135,8 @@ public final class Coordinator {
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
             case Report.Published published -> results.hear(node, published, known.course());
-            case Report.Standbys report -> placer.hear(known, node, report);
-            case Report.Prefetched prefetched -> placer.hear(node, prefetched);
+            case Report.Standbys report -> mover.hear(known, node, report);
+            case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
             case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -154,7 +154,7 @@ public final class Coordinator {
      */
     public synchronized void accused(Set<Integer> nodes) {
         if (known != null) {
-            placer.accused(known, nodes);
+            mover.accused(known, nodes);
         }
     }
 
@@ -172,7 +172,7 @@ public final class Coordinator {
         pool.hear(node, status);
         now.epoch().hear(node, status, network);
         results.hear(node, status, now.epoch().owners());
-        placer.hear(now, node, status);
+        mover.hear(now, node, status);
         int epoch = now.epoch().number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
             // An earlier leader called for them.
@@ -199,19 +199,19 @@ public final class Coordinator {
             pool.judge(now.epoch().owners());
         }
         if (now.epoch().owners().contains(Owner.NOBODY.node())) {
-            placer.start(now);
+            mover.start(now);
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();
             scheduler.lost(nowNs);
-            placer.recover(now, nowNs);
+            mover.recover(now, nowNs);
         } else if (now.hasOwnersOutside(pool.admitted())) {
-            placer.evacuate(now);
+            mover.evacuate(now);
         } else if (now.course().ended()) {
             finish(now.course());
         } else if (now.epoch().isComplete()) {
             commit(now);
         } else {
-            placer.nameSuccessors(now);
+            mover.nameSuccessors(now);
             if (!checkpointWanted) {
                 moveOrCall(now);
             }
@@ -237,7 +237,7 @@ public final class Coordinator {
         long nowNs = nanoClock.getAsLong();
         boolean due = seemsOver || now.epoch().isUrgent() || scheduler.isDue(nowNs);
         boolean mayMove = !results.isWithholding() && !(due && movedSinceCommit(now.course()));
-        boolean moving = placer.rebalance(now, mayMove, nowNs);
+        boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);
         }
@@ -314,7 +314,7 @@ public final class Coordinator {
 
     private void startAfresh(EpochContext now, int shard, int incarnation) {
         if (!pool.admitted().isEmpty() && now.course().isCurrent(shard, incarnation)) {
-            placer.deal(now, RunCommand.Cause.LOST_CHECKPOINT);
+            mover.deal(now, RunCommand.Cause.LOST_CHECKPOINT);
         }
     }
 }

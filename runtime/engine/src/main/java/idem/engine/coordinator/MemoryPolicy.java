@@ -21,15 +21,15 @@ final class MemoryPolicy {
     private final Network network;
     private final Proposer proposer;
     private final NodePool pool;
-    private final Placer placer;
+    private final ShardMover mover;
     private final Fillings fillings = new Fillings();
     private Function<String, CompletableFuture<?>> outOfMemory;
 
-    MemoryPolicy(Network network, Proposer proposer, NodePool pool, Placer placer) {
+    MemoryPolicy(Network network, Proposer proposer, NodePool pool, ShardMover mover) {
         this.network = network;
         this.proposer = proposer;
         this.pool = pool;
-        this.placer = placer;
+        this.mover = mover;
         outOfMemory = why -> proposer.propose(new RunCommand.Fail(why));
     }
 
@@ -70,8 +70,8 @@ final class MemoryPolicy {
                 .toList());
         if (partedNow && fillings.allowsDeal(course, disks, NodePool.disksOf(pool.away()))) {
             network.toHost(node, answer);
-            placer.abandonMoves();
-            placer.deal(now, RunCommand.Cause.PLACEMENT);
+            mover.abandonMoves();
+            mover.deal(now, RunCommand.Cause.PLACEMENT);
         } else if (partedNow || !partedAmongAll) {
             giveUp(full.why());
         } else if (current) {

@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
  * Carries out a run's placement: it asks the {@link Rebalancer} where shards belong, has their successors fetch them, and
  * proposes the moves. It also tells nodes to lend tasks. The coordinator calls it under its own lock.
  */
-final class Placer {
-    private static final System.Logger LOG = System.getLogger(Placer.class.getName());
+final class ShardMover {
+    private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
 
     private final Network network;
     private final Proposer proposer;
@@ -32,7 +32,7 @@ final class Placer {
     private final Standbys standbys;
     private final Lending lending;
 
-    Placer(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
+    ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
         this.network = network;
         this.proposer = proposer;
         this.pool = pool;
