@@ -1,5 +1,6 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
+import check_keeping, check_queue
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
@@ -21,17 +22,15 @@ def sights(event):
     """Yields what one answer says of each run. `saved` maps names to hashes, and `listed` is their order, if it is known."""
     op, answer = event["op"], event.get("json", {})
     blank = Sight(event, None, None, None, None, None, {}, None, "")
-    for run in answer.get("runs", []) if op == "status" else [answer] if op == "cancel" and "run" in answer else []:
-        yield Sight(event, run["run"], run["identity"], run["name"], phase_of(run), run["results"], {}, None, run["error"])
-    if op == "results" and "run" in answer and not event.get("offline"):
+    for run in answer.get("runs", []) if op in ("status", "runs") else [answer] if op == "cancel" and "phase" in answer else []:
+        yield Sight(event, run["run"], run["identity"], run["program"], phase_of(run), run["results"], {}, None, run["error"])
+    if op == "results" and "results" in answer and not event.get("offline"):
         saved = {r["name"]: r["sha256"] for r in answer["results"]}
         yield Sight(event, answer["run"], answer["identity"], None, phase_of(answer), len(saved), saved, list(saved), "")
-    if op == "submit" and "run" in answer:
-        yield blank._replace(number=answer["run"], identity=answer["identity"], name=event["args"][0])
-    elif op == "submit" and accepted_as(event):
+    if op in ("submit", "wait") and (number := answer.get("run") or accepted_as(event)):
         phase = "finished" if "receipt" in answer else "cancelled" if "was cancelled" in event["err"] else None
-        yield blank._replace(number=accepted_as(event), name=event["args"][0], phase=phase, count=answer.get("results"),
-                             saved=event["files"])
+        yield blank._replace(number=number, identity=answer.get("identity"), name=event["args"][0] if op == "submit" else None,
+                             phase=phase, count=answer.get("results"), saved=event.get("files", {}))
 
 
 def live_in(status):
@@ -83,6 +82,9 @@ def check(events):
         if not holds:
             broken.append((promise, why))
 
+    for holds, promise, why in (*check_keeping.judge(events), *check_queue.judge(events)):
+        need(holds, promise, why)
+    events = [e for e in events if not e.get("staged")]  # These must fail, as the two judges above have seen to.
     of = functools.cache(lambda *ops: [e for e in events if e["op"] in ops])
     references = {e["job"]: e for e in of("reference")}
     job_of = lambda name: name.split("~")[0]
@@ -175,7 +177,7 @@ def check(events):
                      f"{run} was {end.phase} with {end.count} results, and then {s.phase} with {s.count}: {told(s.event)}")
         for e in of("status"):
             if e["rc"] == 0 and not e["args"] and not forgetful(e):
-                listed = any(r["identity"] == identity or (r["run"], r["name"]) == identity for r in e["json"]["runs"])
+                listed = any(r["identity"] == identity or (r["run"], r["program"]) == identity for r in e["json"]["runs"])
                 before = [] if listed else [s.count or len(s.saved) for s in seen if s.event["t1"] < e["t0"]]
                 need(not before or renewal, "U3", f"{run} ({name}) was accepted, and is not in {told(e)}")
                 need(not any(before), "D17" if renewal else "P2",
@@ -192,7 +194,7 @@ def check(events):
                    and s["json"].get("run") == number for f in of("fault") for s in of("submit"))
 
     # Each command's exit code and words.
-    for e in of("submit", "status", "results", "cancel", "trace", "cluster drain", "cluster remove", "cluster recover"):
+    for e in of("submit", "wait", "runs", "status", "results", "cancel", "trace", "cluster drain", "cluster remove", "cluster recover"):
         rc, answer, reference = e["rc"], e["json"], references.get(e.get("job"))
         said = f"{told(e)} gave {rc}: {e['err'].strip()[-250:]}"
         if e.get("job") == "Racing":
@@ -210,23 +212,23 @@ def check(events):
         words = re.sub(STATE_GONE, "", e["err"]).replace(INPUTS_GONE, "") if state_was_destroyed(e) else e["err"]
         need(forgetful(e) or not re.search("no intact copy|is lost|is gone|not found", words), "P2", said)
         need("not deterministic" not in e["err"], "P1", said)
-        if e["op"] == "submit" and rc == 1 and not accepted_as(e) and "~" in e["args"][0]:
+        if e["op"] == "submit" and rc == 1 and not accepted_as(e) and "~" in e["args"][0] and "key" not in e:
             made = {s.identity for s in every if s.name == e["args"][0] and s.identity}
             need(all(identity in e["err"] + str(answer) for identity in made), "D11", "its run was made, and not named, but " + said)
-        if e["op"] == "submit" and "receipt" in answer and not doom(e["job"]):
+        if e["op"] in ("submit", "wait") and "receipt" in answer and not doom(e["job"]):
             need("OUT OF TURN" not in str(answer["report"]), "P3", said)
             for key, promise in ("receipt", "P1"), ("requests_by_method", "P3"), ("report", "D14"), ("succeeded", "D14"):
                 need(answer[key] == reference["json"][key], promise, f"{told(e)} has another {key} than the reference")
             need(rc in (reference["rc"], "killed") and e["files"] == reference["files"], "D11", said)
-        elif e["op"] == "submit":
+        elif e["op"] in ("submit", "wait"):
             need(rc != 0 or "--detach" in e["args"], "D11", said)
-        if e["op"] == "results" and "run" in answer:
+        if e["op"] == "results" and "results" in answer:
             states = {"saved", "unconfirmed"} if any(e["t1"] > g["t0"] for g in of("new_group")) else {"saved"}
             need(all(r["state"] in states for r in answer["results"]) or e.get("offline") or forgetful(e), "P2", said)
             need(rc != 0 or "files" not in e or set(e["files"]) == {r["name"] for r in answer["results"]}, "D11", said)
         need(e["op"] != "cancel" or rc != 0 or answer.get("phase") not in ("running", "queued"), "D4", said)
         if e.get("calm") and e["op"] == "results":  # It may exit with 1 for a run that did not succeed.
-            need("run" in answer and set(e["files"]) == {r["name"] for r in answer["results"]}, "P2", "in the calm, " + said)
+            need("results" in answer and set(e["files"]) == {r["name"] for r in answer["results"]}, "P2", "in the calm, " + said)
         elif e.get("calm") and e["op"] == "trace":
             need(set(answer["traced"]) >= set(e["expected"][:512]) or len(e["expected"]) > 512, "D28", "it lacks results: " + said)
         elif e.get("calm"):
@@ -274,7 +276,8 @@ def check(events):
         within = [s["json"]["runs"] for s in listings_of_runs if e["t0"] + 10 < s["t0"] and s["t1"] < e["t1"]]
         need(within, e["promise"], f"no status was answered from {e['t0'] + 10:.0f} to {e['t1']:.0f} s, while {e['why']}")
         for before, after in zip(within[0], within[-1]) if len(within) > 10 else ():
-            need(after["phase"] != "running" or after["results"] > before["results"], e["promise"],
+            waits_its_turn = after["phase"] == "queued" and any(run["phase"] == "running" for run in within[-1])
+            need(phase_of(after) != "running" or waits_its_turn or after["results"] > before["results"], e["promise"],
                  f"run {after['run']} ({after['name']}) saved nothing from {e['t0'] + 10:.0f} to {e['t1']:.0f} s, while {e['why']}")
     for e in of("drained"):
         need(not e["short"], "D10", f"nodes {e['nodes']} were drained, and {len(e['short'])} of their results lack copies that stay")
@@ -298,7 +301,7 @@ def check(events):
         need(not e["answers"] or e["whole"], "D5", f"a node is not live, or a seat is empty, after {e['t1'] - e['t0']:.0f} s of calm")
         need(not e["stuck"], "U1", f"runs {e['stuck']} have not ended after {e['t1'] - e['t0']:.0f} s of calm, and save nothing")
     for e in of("copies"):
-        need(not e["short"], "D9", f"{len(e['short'])} results have fewer than {e['wanted']} intact copies, such as {e['short'][:1]}")
+        need(not e["short"], "D9", f"{len(e['short'])} results are not on {e['wanted']} machines, with {e['on_voters']} voters, such as {e['short'][:1]}")
 
     phases = collections.Counter(max(seen, key=lambda s: (s.phase is not None, s.event["t0"])).phase for seen in runs.values())
     def finds_a_run_spread(fault):
@@ -341,6 +344,7 @@ def plant_mistakes(events):
         ("a healthy node that is suspected", "D27", lambda r: live_in(last(r, "status"))[0].update(standing="suspected")),
         ("a manifest without its inputs", "D13", lambda r: fetch(r).update(inputs=0)),
         ("a warning that something was not found", "P2", lambda r: fetch(r).update(err=INPUTS_GONE)),
+        ("a followed run whose result is later not listed", "P2", lambda r: follow(r)["files"].update(x="0" * 64)),
         ("data folders without the results", "D16", lambda r: [e.update(files={}) for e in r if e.get("offline")])]
     before = set(check(events)[0])
     for way, promise, spoil in ways:

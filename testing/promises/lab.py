@@ -2,6 +2,7 @@
 import collections, contextlib, fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time, zipfile
 
 HERE = os.path.dirname(os.path.abspath(__file__))
+COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/operations.md.
 DELAYS_MS = 20, 100, 350, 900
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 QUIET, NO_JIT = "-XX:-UsePerfData -Xlog:disable", "-XX:TieredStopAtLevel=1"
@@ -244,7 +245,7 @@ class Lab:
         self.note("start", node=node)
         self.set_machine(node)
         limit = ["prlimit", f"--nofile={self.open_files}"] if self.open_files else []
-        machine = ["--machine", f"host{node % self.hosts}"] if self.hosts else []
+        machine = ["--machine", f"host{self.machine_of(node)}"] if self.hosts else []
         jvm = f"{self.node_jvm} {UNLIKE_JVMS[node % len(UNLIKE_JVMS)]}" if self.unlike else self.node_jvm
         folder = self.folder_of(f"node{node}") if self.own_folders else self.conf
         self.nodes[node] = subprocess.Popen(
@@ -271,16 +272,26 @@ class Lab:
             self.note("kill", node=node, rc=process.returncode)
 
     def intact_copies(self, nodes):
-        return collections.Counter(name for node in nodes
-                                   for name, sha in hashes(f"{self.data(node)}/blobs/copies").items() if name == sha)
+        """Counts the machines of these nodes that have each blob."""
+        held = {(self.machine_of(node), name) for node in nodes
+                for name, sha in hashes(f"{self.data(node)}/blobs/copies").items() if name == sha}
+        return collections.Counter(name for _, name in held)
+
+    def machine_of(self, node):
+        return node % self.hosts if self.hosts else node
+
+    def voters(self):
+        return [self.node_at(n["address"]) for n in self.status()["json"]["nodes"] if n["standing"] == "live" and n["role"] != "worker"]
 
     def await_copies(self, nodes, results, limit):
-        wanted, deadline = min(3, len(nodes)), self.now() + limit
+        wanted, deadline = COPIES_KEPT[min(6, len(set(map(self.machine_of, nodes))))], self.now() + limit
         while True:
-            copies = self.intact_copies(nodes)
-            short = sorted(sha for sha in results if copies[sha] < wanted)
+            voters = self.voters()
+            on_voters = min(len(voters), len(voters) // 2 + 2)
+            copies, of_voters = self.intact_copies(nodes), self.intact_copies(voters)
+            short = sorted(sha for sha in results if copies[sha] < wanted or of_voters[sha] < on_voters)
             if not short or self.now() > deadline:
-                return self.note("copies", wanted=wanted, short=short)
+                return self.note("copies", wanted=wanted, on_voters=on_voters, short=short)
             time.sleep(2)
 
     def copy_disk(self, node):
@@ -305,13 +316,14 @@ class Lab:
 
     # The clients.
 
-    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, **fields):
+    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, into=None, **fields):
         """Runs one `idem` command on the machine of node `at`, and records it. Each client has its own cluster folder.
 
         It is killed after `limit` seconds, and `nap` pauses it: after so many seconds, for so many. With `verify`, the words
-        that name the program, what it fetched is verified, and then again with one result altered.
+        that name the program, what it fetched is verified, and then again with one result altered. `into` names a folder for
+        `out` that is kept for later commands.
         """
-        folder, output = self.folder_of(client), self.fresh("out")
+        folder, output = self.folder_of(client), into or self.fresh("out")
         words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
         t0, jvm = self.now(), f"-Xmx{self.reference_heap} {QUIET}" if op in ("reference", "verify") else self.client_jvm
         process = subprocess.Popen([*self.inside(at), self.idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
@@ -348,7 +360,7 @@ class Lab:
             with open(f"{output}/{min(fields['files'])}", "ab") as file:
                 file.write(b"0")
             self.ask("verify", *verify, f"--out={output}", altered=True, stopped=rc != 0)
-        if out:
+        if out and not into:
             subprocess.run(["rm", "-rf", output, output + ".manifest"])
         return event
 

@@ -3,12 +3,14 @@ import contextlib, glob, os, random, resource, shutil, signal, socket, subproces
 import lab as labs
 from clients import ENDLESS, UNDETERMINED
 from faults import Faults, both_ways
+from keeping import Keeping
+from queueing import Queueing
 
 SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults):
+class Scenarios(Faults, Keeping, Queueing):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -316,7 +318,12 @@ class Scenarios(Faults):
     def note_copies_that_stay(self, saved, leaving):
         staying = [node for node in self.members if node not in leaving]
         copies, held = self.lab.intact_copies(staying), self.lab.intact_copies(leaving)
-        self.lab.note("drained", nodes=leaving, short=sorted(sha for sha in saved if held[sha] and copies[sha] < min(2, len(staying))))
+        self.lab.ask("status", limit=25, dies=True)
+        voters = self.lab.voters()
+        of_voters = self.lab.intact_copies(set(voters) & set(staying))
+        majority = min(len(voters) // 2 + 1, len(set(voters) & set(staying)))
+        self.lab.note("drained", nodes=leaving, short=sorted(
+            sha for sha in saved if held[sha] and (copies[sha] < min(2, len(staying)) or of_voters[sha] < majority)))
 
     def shared_machines(self, minutes):
         """One node grows to six, on three machines. One machine loses its disks, and then the founder's is away."""
@@ -654,4 +661,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "shared_machines": (6, 1, dict(hosts=3)), "unlike_machines": (3, None, dict(unlike=True)),
              "slow_return": (64, None, {}), "voters_first": (16, None, {}), "secret_loss": (3, None, {}),
              "crashed_aggregator": (5, None, {}), "recovered_apart": (5, None, {}), "interrupted_recovery": (5, None, {}),
-             "refusals": (3, None, {}), "quick_restarts": (3, None, {}), "frequent_kills": (7, None, {})}
+             "refusals": (3, None, {}), "quick_restarts": (3, None, {}), "frequent_kills": (7, None, {}),
+             "bare_majority": (8, None, {}), "scaled_down": (7, None, {}), "unreachable_results": (3, None, {}),
+             "queued_runs": (3, None, {})}

@@ -1,0 +1,42 @@
+"""A scenario for the queue and for keys. `Scenarios` mixes it in, and check_queue.py judges what only it records."""
+import random, subprocess
+from typing import Any
+
+SCHEDULERS, TRIES = 6, 8
+
+
+class Queueing:
+    def queued_runs(self: Any, minutes: float) -> None:
+        """Six schedulers submit with keys, names and priorities, are killed, and retry, while nodes and links fail."""
+        def schedule(name: str) -> None:
+            rng = random.Random(f"{self.seed} {name}")
+            while not self.over.is_set():
+                self.keyed_task(rng, name)
+
+        schedulers = [self.lab.in_background(lambda name=f"scheduler{i}": schedule(name)) for i in range(SCHEDULERS)]
+        self.at_random(minutes, ["kill"] * 3 + ["pause", "partition", "resets", "kill_all"], 1, 20)
+        for scheduler in schedulers:
+            scheduler.join()
+
+    def keyed_task(self: Any, rng: random.Random, client: str) -> None:
+        """Sends one key twice at once, from clients that may be killed, and then repeats a command until it has every result."""
+        job = rng.choice([job for job in self.clients.jobs if job != "Counting-once"])
+        program, folder = self.clients.program(job), self.lab.fresh("task")
+        key = folder.rsplit("/", 1)[1]
+        words = [*program, "--key", key, "--name", f"name of {key}", f"--priority={rng.choice([-1, 0, 0, 5])}"]
+        how = dict(client=client, job=job, key=key, dies=True)
+        limit = rng.uniform(1, 12)
+        twin = self.lab.in_background(lambda: self.lab.ask("submit", *words, "--detach", limit=limit, **how))
+        self.lab.ask("submit", *words, out=True, into=folder, limit=rng.uniform(1, 20), **how)
+        twin.join()
+        done = False
+        for _ in range(TRIES):
+            found = self.lab.ask("runs", "--key", key, **how)["json"].get("runs") if rng.random() < 0.4 else None
+            command = ["wait", found[0]["identity"]] if found else ["submit", *words]
+            if done := self.lab.ask(*command, out=True, into=folder, limit=400, **how)["rc"] == 0:
+                break
+            self.over.wait(10)
+        self.lab.note("task", key=key, done=done)
+        if done and rng.random() < 0.3:
+            self.lab.ask("submit", *words, "--set=unused=1", "--detach", staged=True, **how)
+        subprocess.run(["rm", "-rf", folder, folder + ".manifest"])
