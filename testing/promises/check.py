@@ -217,8 +217,8 @@ def check(events):
             need(all(identity in e["err"] + str(answer) for identity in made), "D11", "its run was made, and not named, but " + said)
         if e["op"] in ("submit", "wait") and "receipt" in answer and not doom(e["job"]):
             need("OUT OF TURN" not in str(answer["report"]), "P3", said)
-            for key, promise in ("receipt", "P1"), ("requests_by_method", "P3"), ("report", "D14"), ("succeeded", "D14"):
-                need(answer[key] == reference["json"][key], promise, f"{told(e)} has another {key} than the reference")
+            for key, promise in ("receipt", "P1"), ("requests_by_method", "P3"), ("report", "D14"), ("succeeded", "D14"), ("traces", "D47"):
+                need(answer.get(key) == reference["json"].get(key), promise, f"{told(e)} has another {key} than the reference")
             need(rc in (reference["rc"], "killed") and e["files"] == reference["files"], "D11", said)
         elif e["op"] in ("submit", "wait"):
             need(rc != 0 or "--detach" in e["args"], "D11", said)

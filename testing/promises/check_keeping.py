@@ -5,7 +5,7 @@ from typing import Any
 
 def judge(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
     """Yields whether a promise held, its number, and what to say if it did not."""
-    first = next((e["files"] for e in events if e["op"] == "reference" and e["job"] == "Counting-once"), {})
+    first: dict[str, str] = next((e["files"] for e in events if e["op"] == "reference" and e["job"] == "Counting-once"), {})
     for e in events:
         if e["op"] not in ("results", "status"):
             continue

@@ -35,6 +35,8 @@ DERIVED = {
     "D38": (faults("bare_majority|scaled_down"), f"{WRONG}|{LOST}|{STOPPED}|D10", ""),
     "D40": (lambda e: e["op"] == "submit" and "key" in e, "D2|D3", ""),
     "D41": (scenarios("queued_runs"), f"{WRONG}|{STOPPED}|U3", ""),
+    "D42": (lambda e: e["op"] == "submit" and e["job"] == "Serving-memory", "D24", "failed: "),
+    "D43": (scenarios("recovered.*|restored|interrupted_recovery"), "D17|D4", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
     "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),
