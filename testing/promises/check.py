@@ -301,7 +301,7 @@ def check(events):
         need(not e["answers"] or e["whole"], "D5", f"a node is not live, or a seat is empty, after {e['t1'] - e['t0']:.0f} s of calm")
         need(not e["stuck"], "U1", f"runs {e['stuck']} have not ended after {e['t1'] - e['t0']:.0f} s of calm, and save nothing")
     for e in of("copies"):
-        need(not e["short"], "D9", f"{len(e['short'])} results are not on {e['wanted']} machines, with {e['on_voters']} voters, such as {e['short'][:1]}")
+        need(not e["short"], "D9", f"{len(e['short'])} results are on fewer than {e['wanted']} machines, or on too few voters, such as {e['short'][:1]}")
 
     phases = collections.Counter(max(seen, key=lambda s: (s.phase is not None, s.event["t0"])).phase for seen in runs.values())
     def finds_a_run_spread(fault):
