@@ -84,7 +84,9 @@ def check(events):
 
     for holds, promise, why in (*check_keeping.judge(events), *check_queue.judge(events)):
         need(holds, promise, why)
-    events = [e for e in events if not e.get("staged")]  # These must fail, as the two judges above have seen to.
+    # Those two have judged the commands that must fail, and the runs of an earlier build.
+    imported = {e["json"]["identity"] for e in events if e.get("earlier")}
+    events = [e for e in events if not e.get("staged")]
     of = functools.cache(lambda *ops: [e for e in events if e["op"] in ops])
     references = {e["job"]: e for e in of("reference")}
     job_of = lambda name: name.split("~")[0]
@@ -92,7 +94,7 @@ def check(events):
     doom = lambda name: name and re.fullmatch("Serving-(memory|stack|endless)", job_of(name))
     # From the loss of the control group until the recovery that has every disk, answers may lack what was saved.
     forgetful = lambda e: any(a["t0"] < e["t1"] and e["t0"] < a["t1"] for a in of("amnesia"))
-    every = [sight for event in events for sight in sights(event)]
+    every = [sight for event in events for sight in sights(event) if sight.identity not in imported]
     every = [s._replace(name=None) if s.name == "unknown" and of("new_group") else s for s in every]
 
     # Numbers, identities and submissions go together one to one.

@@ -10,7 +10,7 @@ def rank(run: dict[str, Any]) -> tuple[int, int]:
 
 def judge(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
     """Yields whether a promise held, its number, and what to say if it did not."""
-    listings = [e for e in events if e["op"] in ("status", "runs") and e["rc"] == 0]
+    listings = [e for e in events if e["op"] in ("status", "runs") and e["rc"] == 0 and not e.get("staged")]
     identities = collections.defaultdict(set)
     for run in (run for e in listings for run in e["json"]["runs"] if run["key"]):
         identities[run["key"]].add(run["identity"])

@@ -3,12 +3,42 @@ import concurrent.futures, os, random, time
 from typing import Any
 
 
+def upgrade(lab: Any, earlier: str, nodes: list[int], seed: int) -> None:
+    """Has an earlier build make the cluster and save some runs. Its nodes are killed during a last run, and so are some that import."""
+    rng, present, lab.idem = random.Random(seed), lab.idem, f"{earlier}/idem"
+    lab.init(nodes)
+    for node in nodes:
+        lab.start(node, found=True)
+    deadline = lab.now() + 150
+    while not ((status := lab.ask("status", staged=True))["rc"] == 0 and lab.is_whole(status["json"], nodes)):
+        if lab.now() > deadline:
+            raise RuntimeError("the earlier build's cluster did not start")
+    lab.ask("submit", "tally", "--set=requests=300000", "--set=reports=40", staged=True)
+    lab.ask("submit", "tangle", f"--set=seed={seed}", staged=True)
+    lab.ask("submit", "tally", "--set=requests=2000000000", "--set=reports=2000", "--detach", staged=True)
+    time.sleep(10)
+    for run in 1, 2, 3:
+        if not lab.ask("results", run, out=True, staged=True, earlier=True)["files"]:
+            raise RuntimeError(f"the earlier build saved nothing of run {run}")
+    lab.kill(*nodes)
+    lab.idem = present
+    for node in rng.sample(nodes, len(nodes) // 2):
+        lab.start(node)
+        deadline = lab.now() + 30
+        while not any(name.startswith(("importing-", "before-format-")) for name in os.listdir(lab.data(node))) and lab.now() < deadline:
+            time.sleep(0.005)
+        lab.kill(node)
+    lab.note("fault", kind="upgrade", nodes=nodes)
+    for node in nodes:
+        lab.start(node)
+
+
 class Keeping:
     def fetch_everything(self: Any, why: str) -> None:
         """Every result of every run must be at hand now. A run that was cancelled makes the command exit with 1 all the same."""
         runs = [run["identity"] for run in self.lab.ask("status", must="D38", why=why)["json"].get("runs", [])]
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
-            list(pool.map(lambda run: self.lab.ask("results", run, out=True, whole=why), runs[:2] + runs[2:][-6:]))
+            list(pool.map(lambda run: self.lab.ask("results", run, out=True, whole=why), runs[:4] + runs[4:][-6:]))
 
     def bare_majority(self: Any, minutes: float) -> None:
         """As soon as the cluster is settled, two voters of five and all other nodes lose their disks, just after a submission."""
@@ -48,6 +78,36 @@ class Keeping:
                 self.lab.note("removed", address=self.lab.address(node))
                 self.lab.replace_disk(node)
             self.fetch_everything(f"only nodes {staying} were left")
+
+    def restored_in_part(self: Any, minutes: float) -> None:
+        """All disks go back to the middle of a run that has since finished, but for one that holds few of its results."""
+        self.clients.stop.set()
+        for thread in self.clients.threads:
+            thread.join(120)
+        job, voters = self.clients.any_job(), self.voters()
+        survivor = next(node for node in self.members if node not in voters)
+        run = self.clients.submit(job, "--detach")["json"]["identity"]
+        time.sleep(2)
+        self.lab.kill(*self.members)
+        copies = {node: self.lab.copy_disk(node) for node in self.members if node != survivor}
+        self.restart(random.Random(self.seed), self.members)
+        self.healed()
+        results = set(self.lab.ask("wait", run, out=True, job=job, must="U1", why="nodes came back")["files"].values())
+        time.sleep(10)  # The survivor's index learns of the end.
+        t0 = self.lab.now()
+        self.lab.kill(*self.members)
+        for node, copy in copies.items():
+            self.lab.replace_disk(node, copy)
+        lacking = results - set(self.lab.intact_copies(self.members))
+        if not lacking:
+            raise RuntimeError("the disks still had every result")
+        self.say("restore", copies, lacking=len(lacking))
+        self.restart(random.Random(self.seed), self.members)
+        time.sleep(12)
+        self.lab.note("recovered", done=self.recover())
+        self.lab.note("new_group", t0=t0)
+        self.lab.ask("wait", run, out=True, job=job, must="D43", why=f"{len(lacking)} results had to be computed again")
+        self.lab.note("amnesia", t0=t0)
 
     def unreachable_results(self: Any, minutes: float) -> None:
         """Every copy of three results is destroyed, and the cluster must say so. Then their program is run again."""

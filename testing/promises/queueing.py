@@ -1,8 +1,8 @@
 """A scenario for the queue and for keys. `Scenarios` mixes it in, and check_queue.py judges what only it records."""
-import random, subprocess
+import random, subprocess, time
 from typing import Any
 
-SCHEDULERS, TRIES = 6, 8
+SCHEDULERS, TRIES, BACKLOG = 6, 8, 16
 
 
 class Queueing:
@@ -17,6 +17,25 @@ class Queueing:
         self.at_random(minutes, ["kill"] * 3 + ["pause", "partition", "resets", "kill_all"], 1, 20)
         for scheduler in schedulers:
             scheduler.join()
+
+    def backlog(self: Any, minutes: float) -> None:
+        """Many runs come at once. While they wait, the leader is killed, and then all nodes are. Then others fail at random."""
+        rng = random.Random(self.seed)
+        def submit(priority: int) -> None:
+            self.clients.submit(self.clients.any_job(), "--detach", f"--priority={priority}")
+
+        submitters = [self.lab.in_background(lambda priority=rng.choice([0, 0, 0, 1]): submit(priority)) for _ in range(BACKLOG)]
+        for submitter in submitters:
+            submitter.join()
+        for kind in "kill", "kill_all":
+            if sum(run["phase"] == "queued" for run in self.lab.ask("status")["json"].get("runs", [])) < 3:
+                raise RuntimeError("there was no queue when its faults were due")
+            self.say(kind, nodes := [self.leader()] if kind == "kill" else list(self.members))
+            self.lab.kill(*nodes)
+            time.sleep(2)
+            self.restart(rng, nodes)
+            self.healed()
+        self.at_random(minutes, ["kill", "pause", "partition"], 1, 20)
 
     def keyed_task(self: Any, rng: random.Random, client: str) -> None:
         """Sends one key twice at once, from clients that may be killed, and then repeats a command until it has every result."""
