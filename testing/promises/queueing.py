@@ -1,5 +1,5 @@
 """A scenario for the queue and for keys. `Scenarios` mixes it in, and check_queue.py judges what only it records."""
-import random, subprocess, time
+import functools, random, subprocess, time
 from typing import Any
 
 SCHEDULERS, TRIES, BACKLOG = 6, 8, 16
@@ -24,7 +24,8 @@ class Queueing:
         def submit(priority: int) -> None:
             self.clients.submit(self.clients.any_job(), "--detach", f"--priority={priority}")
 
-        submitters = [self.lab.in_background(lambda priority=rng.choice([0, 0, 0, 1]): submit(priority)) for _ in range(BACKLOG)]
+        priorities = [rng.choice([0, 0, 0, 1]) for _ in range(BACKLOG)]
+        submitters = [self.lab.in_background(functools.partial(submit, priority)) for priority in priorities]
         for submitter in submitters:
             submitter.join()
         for kind in "kill", "kill_all":
