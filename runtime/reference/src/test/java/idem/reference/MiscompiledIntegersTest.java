@@ -5,6 +5,7 @@ import static idem.reference.HotJvm.assertAnswer;
 import idem.corpus.Scenario;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
@@ -20,7 +21,7 @@ class MiscompiledIntegersTest {
             forms.forEach((name, form) -> {
                 for (int call = 0; call < 40_000; call++) {
                     int pair = call % first.length;
-                    int answer = form.applyAsInt(values[pair / values.length], values[pair % values.length]);
+                    int answer = answerOf(form, values[pair / values.length], values[pair % values.length]);
                     if (call < first.length) {
                         first[pair] = answer;
                     } else if (answer != first[pair]) {
@@ -29,6 +30,14 @@ class MiscompiledIntegersTest {
                 }
             });
             return changed;
+        }
+
+        private static int answerOf(IntBinaryOperator form, int a, int b) {
+            try {
+                return form.applyAsInt(a, b);
+            } catch (ArithmeticException _) {
+                return Integer.MIN_VALUE;
+            }
         }
     }
 
@@ -102,6 +111,10 @@ class MiscompiledIntegersTest {
             forms.put("two masks", (start, _) -> maskedTwice(start));
             forms.put("shifts", (start, _) -> shifted(start));
             forms.put("after an unsigned test", (start, _) -> afterAnUnsignedTest(start));
+            forms.put("three shifts", (start, _) -> shiftedInSteps(start));
+            forms.put("unsigned quotient", (start, _) -> divided(start));
+            forms.put("unsigned remainder", (start, _) -> reduced(start));
+            forms.put("mask of a long", (start, _) -> maskedAsLong(start));
             forms.put("short", HotCounters::asShort);
             forms.put("short by shifts", HotCounters::signExtended);
             return changing(forms, 40_000, 9, 32_760, -5, -40_000, 70_000);
@@ -162,6 +175,54 @@ class MiscompiledIntegersTest {
             return sum;
         }
 
+        private static int shiftedInSteps(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = halved((i - 1) << 17 >>> 16)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int halved(int value) {
+            return value >>> 1;
+        }
+
+        private static int divided(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = Integer.divideUnsigned((i - 1) << 17, 1 << 17)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int reduced(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = Integer.remainderUnsigned(i - 1, 32_768)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int maskedAsLong(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (int) ((i - 1) & 0x7fffL)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
         private static int afterAnUnsignedTest(int start) {
             int sum = 0;
             if (Integer.compareUnsigned(start, 5) >= 0) {
@@ -195,6 +256,92 @@ class MiscompiledIntegersTest {
             }
             return sum;
         }
+    }
+
+    /** In each form an earlier test shows that the counter has passed the value at which its loop would end. */
+    public static final class HotOvershoots extends HotForms {
+        @Override
+        public Object compute() {
+            Map<String, IntBinaryOperator> forms = new LinkedHashMap<>();
+            forms.put("dividing", (start, _) -> dividing(start));
+            forms.put("returning", (start, _) -> returning(start));
+            forms.put("dividing in the JDK", (start, _) -> dividingInTheJdk(start));
+            return changing(forms, -9, -1, 2, 5, 100);
+        }
+
+        private static int dividing(int start) {
+            int sum = 0;
+            for (int i = start, turns = 0; i <= 1; i--) {
+                sum += 1000 / i;
+                if (++turns > 3) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int returning(int start) {
+            int sum = 0;
+            for (int i = start, turns = 0; i <= 1; i--) {
+                if (i == 0) {
+                    return 7777;
+                }
+                sum += i;
+                if (++turns > 3) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int dividingInTheJdk(int start) {
+            int sum = 0;
+            for (int i = start, turns = 0; i >= -1; i++) {
+                sum += Math.floorMod(1000, i);
+                if (++turns > 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+    }
+
+    /** The two parts of the index cancel out, which C2 sees only when it is about to divide by the index's step. */
+    public static final class HotIndexes extends Scenario {
+        @Override
+        public Object compute() {
+            var sums = new TreeSet<Long>();
+            for (int call = 0; call < 20_000; call++) {
+                sums.add(new Sum().total);
+            }
+            try {
+                return Objects.checkIndex(7L, 7L);
+            } catch (IndexOutOfBoundsException _) {
+                return sums + ", and 7 is out of bounds";
+            }
+        }
+
+        private static final class Sum {
+            final long total;
+
+            Sum() {
+                long sum = 0;
+                for (int i = 0; i < 100; i++) {
+                    sum += i + Objects.checkIndex((long) (i << 10) - ((long) i << 10), 100);
+                }
+                total = sum;
+            }
+        }
+    }
+
+    @Test
+    void anIndexThatDoesNotGrowDoesNotCrashTheCompiler() throws Exception {
+        assertAnswer(HotIndexes.class, "[4950], and 7 is out of bounds");
+    }
+
+    @Test
+    void aCounterThatStartsPastItsBoundRunsOn() throws Exception {
+        assertAnswer(HotOvershoots.class, "[]");
     }
 
     @Test

@@ -19,6 +19,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.protocol.Ordinal;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 import java.util.Arrays;
@@ -148,6 +149,13 @@ public final class Services extends Activity {
             Strand.current().pollSoon();
         }
         return future;
+    }
+
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        ActiveObject object = running();
+        var author = LogMessage.Author.ofObject(object.id, object.name);
+        population.program().log(author, ++object.logged, object.served, label, text, thrown);
     }
 
     @Override

@@ -3,6 +3,7 @@ package idem.verifier.rewrite;
 import idem.verifier.classes.ClassFiles;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Libraries;
+import java.util.Locale;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.signature.SignatureReader;
@@ -10,6 +11,7 @@ import org.objectweb.asm.signature.SignatureVisitor;
 import org.objectweb.asm.signature.SignatureWriter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -109,6 +111,7 @@ public final class Rewriter {
                     TypeInsnNode creation = (TypeInsnNode) instruction;
                     creation.desc = Calls.REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
                 }
+                case Opcodes.GETSTATIC -> replaceStandardStream((FieldInsnNode) instruction);
                 case Opcodes.INVOKEDYNAMIC -> {
                     InvokeDynamicInsnNode site = (InvokeDynamicInsnNode) instruction;
                     if (site.bsm.getOwner().equals("java/lang/runtime/ObjectMethods")) {
@@ -150,6 +153,13 @@ public final class Rewriter {
                 && copy.getOpcode() == Opcodes.DUP
                 && copy.getPrevious() instanceof TypeInsnNode creation
                 && creation.getOpcode() == Opcodes.NEW;
+    }
+
+    private static void replaceStandardStream(FieldInsnNode read) {
+        if (read.owner.equals("java/lang/System") && (read.name.equals("out") || read.name.equals("err"))) {
+            read.owner = Substitutes.RUNTIME + "Console";
+            read.name = read.name.toUpperCase(Locale.ROOT);
+        }
     }
 
     private static void compareByValue(MethodNode method, JumpInsnNode jump) {
