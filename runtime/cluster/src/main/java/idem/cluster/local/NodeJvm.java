@@ -41,6 +41,9 @@ public final class NodeJvm {
             // Compiled together with all that they call, these would hold up hotter methods for seconds.
             "-XX:CompileCommand=dontinline,idem.engine.links.Links::*",
             "-XX:CompileCommand=dontinline,idem.engine.shard.Shard::*",
+            "-XX:CompileCommand=dontinline,idem.engine.shard.Slices::*",
+            "-XX:CompileCommand=dontinline,idem.engine.shard.Checkpointer::*",
+            "-XX:CompileCommand=dontinline,idem.engine.shard.Pinner::*",
             "-XX:CompileCommand=dontinline,idem.engine.channels.Dispatch::send",
             "-XX:CompileCommand=dontinline,idem.engine.channels.BatchWriter::end",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.StreamWriter::makeRoom",

@@ -1,0 +1,156 @@
+package idem.engine.shard;
+
+import idem.engine.checkpoint.Layer;
+import idem.engine.futures.DeferredValues;
+import idem.engine.protocol.Census;
+import idem.engine.protocol.Report;
+import idem.engine.serving.InitialState;
+import idem.engine.snapshot.Image;
+import idem.engine.snapshot.ImageReader;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Takes a shard's checkpoints and interim checkpoints, restores it from them, and knows what losing it would cost. */
+final class Checkpointer {
+    final Checkpoints checkpoints;
+    final Interims interims;
+
+    private final ShardParts parts;
+    private final Slices slices;
+    private final Pinner pinner;
+    private final ReplayCheck replays;
+    private final ShardImage shardImage;
+    private volatile long moveStallNs;
+    private volatile long stateBytes;
+    private long packetsReceived;
+
+    Checkpointer(ShardParts parts, Slices slices, Pinner pinner, ReplayCheck replays) {
+        this.parts = parts;
+        this.slices = slices;
+        this.pinner = pinner;
+        this.replays = replays;
+        shardImage = new ShardImage(parts);
+        checkpoints = new Checkpoints(parts.index, parts.world, parts.driver, parts.links);
+        interims = new Interims(parts.index, parts.incarnation, parts.world, checkpoints);
+    }
+
+    void start(byte[] initialImage) {
+        var in = new ImageReader(parts.world.program().statics(), List.of(initialImage));
+        InitialState.read(parts.population, parts.services, parts.index == 0, in);
+        stateBytes = in.sizeBytes();
+        checkpoints.startFromInitial(initialImage.length, in.chain());
+    }
+
+    void restore(List<Layer> checkpoint, List<Layer> layers, List<byte[]> blobs, long replayNs) {
+        ImageReader in = shardImage.read(IntStream.range(0, layers.size())
+                .mapToObj(i -> layers.get(i).within(blobs.get(i)))
+                .toList());
+        stateBytes = in.sizeBytes();
+        checkpoints.startFrom(checkpoint, layers, in.chain());
+        interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
+        parts.meter.inherit(replayNs);
+    }
+
+    /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
+    void takeIfDue(int epoch, boolean isCheckpointDue) {
+        if (isCheckpointDue) {
+            checkpoint(epoch);
+        } else if (interims.isDue(
+                slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
+            takeInterim(epoch);
+        }
+        interims.offerIfOwed(epoch, slices.enteredNs());
+    }
+
+    void sealIfReady() {
+        if (checkpoints.canSeal()) {
+            pinner.pinOwnInFlight(parts.links.checkpointed());
+            checkpoints.seal();
+        }
+    }
+
+    /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
+    void endEpoch(int committed) {
+        if (checkpoints.close(committed)) {
+            shardImage.commit(committed);
+            parts.meter.commit();
+            interims.committed(slices.enteredNs());
+        }
+    }
+
+    void countPacketFrom(int node) {
+        packetsReceived += node == parts.links.nodeOf(parts.index) ? 0 : 1;
+    }
+
+    void reviewMoveStall() {
+        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes());
+    }
+
+    /** Estimates for how long a move would stop the shard. Any thread may call it. */
+    long moveStallNs() {
+        return moveStallNs;
+    }
+
+    long stateBytes() {
+        return stateBytes;
+    }
+
+    long exposureNs() {
+        return replayNs() - interims.sparedReplayNs();
+    }
+
+    private void checkpoint(int epoch) {
+        long startNs = slices.beginSnapshot();
+        parts.futures.sightings().checkpoint();
+        pinner.withdraw();
+        parts.dispatch.flush();
+        parts.links.flush();
+        parts.subscriptions.checkpoint(parts.futures);
+
+        var deferred = new DeferredValues();
+        ShardImage.Snapshot snapshot = shardImage.write(checkpoints.foundation(epoch), deferred);
+        Image image = snapshot.image();
+        pinner.pin(epoch, snapshot.valuesInUse());
+        parts.dispatch.flush();
+        parts.links.checkpoint(epoch);
+        parts.links.flush();
+        parts.sweeper.checkpoint(parts.population::isAlive);
+        parts.population.checkpoint();
+
+        var census = new Census(
+                slices.activity(),
+                parts.population.awake() + parts.tasks.size() + parts.results.beingSaved(),
+                parts.population.held(),
+                parts.post.imbalance(),
+                parts.results.published(),
+                parts.results.withholding(),
+                replays.hasAgreed() ? 0 : 1);
+        long endNs = slices.endSnapshot();
+        Report.Usage usage = parts.meter.checkpoint(
+                endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
+        stateBytes = image.heapBytes();
+        interims.observe(endNs - startNs, image.newBytes());
+        interims.checkpointed(endNs);
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage));
+    }
+
+    /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
+    private void takeInterim(int epoch) {
+        long startNs = slices.beginSnapshot();
+        parts.dispatch.flush();
+        parts.links.flush();
+        Image image = shardImage.write(interims.foundation(epoch), null).image();
+        long snapshotNs = slices.endSnapshot() - startNs;
+        interims.observe(snapshotNs, image.newBytes());
+        long bytes = interims.send(image, parts.links.logs(), epoch, slices.enteredNs(), replayNs(), slices.steps());
+        parts.driver.offered(bytes, snapshotNs);
+    }
+
+    private long replayNs() {
+        return parts.meter.exposureNs(remotePackets());
+    }
+
+    private long remotePackets() {
+        return packetsReceived + parts.links.remoteBatches();
+    }
+}

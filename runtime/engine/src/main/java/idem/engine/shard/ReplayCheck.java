@@ -1,0 +1,97 @@
+package idem.engine.shard;
+
+import idem.engine.protocol.Agreement;
+import idem.engine.run.Course;
+import idem.engine.run.Owner;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Has a shard compare what it has had from a lost incarnation with what the next one sends, and says how far they agree. */
+final class ReplayCheck {
+    private final ShardParts parts;
+    private volatile Agreement agreement = Agreement.NONE;
+    private List<Owner> owners;
+    private int ownersEpoch;
+
+    ReplayCheck(ShardParts parts, List<Owner> owners) {
+        this.parts = parts;
+        this.owners = owners;
+        ownersEpoch = Owner.latestIncarnation(owners);
+    }
+
+    List<Owner> owners() {
+        return owners;
+    }
+
+    /** Doubts what came from the shards whose owners have changed. */
+    void follow(List<Owner> next) {
+        if (!next.equals(owners)) {
+            List<Owner> before = owners;
+            owners = next;
+            ownersEpoch = Owner.latestIncarnation(owners);
+            doubt(shard -> !owners.get(shard).equals(before.get(shard)));
+        }
+    }
+
+    /** Hears that the shard has gone back to a checkpoint. Any other may have gone back with it. */
+    void restored() {
+        doubt(this::hasEverRestarted);
+    }
+
+    /** Brings {@link #agreement} up to date. */
+    void review() {
+        if (ownersEpoch == Course.FIRST_INCARNATION) {
+            return;
+        }
+        var next = new Agreement(
+                hasAgreed() ? ownersEpoch : 0,
+                parts.results.savedCount(),
+                parts.futures.sightings().everExpected());
+        if (!next.equals(agreement)) {
+            agreement = next;
+        }
+    }
+
+    Agreement agreement() {
+        Agreement latest = agreement;
+        return latest.valuesAwaited() == parts.futures.sightings().everExpected() ? latest : Agreement.NONE;
+    }
+
+    Agreement agreementAsBystander(int epoch) {
+        return parts.futures.sightings().everExpected() == 0
+                ? new Agreement(epoch, parts.results.savedCount(), 0)
+                : Agreement.NONE;
+    }
+
+    BitSet sources() {
+        BitSet sources = parts.futures.sightings().homes(parts.world.program()::shardOf);
+        sources.or(parts.post.senders());
+        return sources;
+    }
+
+    boolean hasAgreed() {
+        return parts.futures.hasComparedSightings(parts.population::isYetToMake)
+                && parts.post.catchUp().isDone();
+    }
+
+    private void doubt(IntPredicate senders) {
+        parts.post.doubtArrivals(senders);
+        // A shard that is lost now may have passed on a value whose home was lost earlier.
+        var homes = new BitSet();
+        IntStream.range(0, owners.size()).filter(this::hasEverRestarted).forEach(homes::set);
+        var told = new BitSet();
+        parts.futures.sightings().tell(homes, parts.world.program()::shardOf, (home, sighting) -> {
+            parts.dispatch.sighting(home, sighting);
+            told.set(home);
+        });
+        // A commit lets the homes forget their values.
+        told.stream().forEach(parts.links::confirmBeforeSeal);
+        parts.post.catchUp().awaitReceipts(told, ownersEpoch);
+    }
+
+    private boolean hasEverRestarted(int shard) {
+        return owners.get(shard).incarnation() != Course.FIRST_INCARNATION;
+    }
+}

@@ -1,0 +1,121 @@
+package idem.engine.shard;
+
+import idem.engine.channels.Arrivals;
+import idem.engine.channels.Dispatch;
+import idem.engine.channels.Post;
+import idem.engine.channels.Sweeper;
+import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
+import idem.engine.futures.FutureTable;
+import idem.engine.futures.Parcel;
+import idem.engine.futures.Subscriptions;
+import idem.engine.links.Links;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Inquiry;
+import idem.engine.serving.Population;
+import idem.engine.serving.Services;
+import idem.engine.serving.StallFinder;
+import idem.engine.snapshot.Paging;
+import idem.engine.tasks.TaskQueue;
+import idem.engine.trace.Traced;
+import idem.engine.trace.Tracer;
+import org.jspecify.annotations.Nullable;
+
+/** The pieces of one incarnation of a shard, wired to each other. */
+final class ShardParts {
+    final int index;
+    final int incarnation;
+    final Surroundings world;
+    final Driver driver;
+    final Paging paging;
+    final Tracer tracer;
+    final Links links;
+    final Subscriptions subscriptions;
+    final FutureTable futures;
+    final Dispatch dispatch;
+    final LoadGauge gauge;
+    final Post post;
+    final Arrivals arrivals;
+    final Sweeper sweeper;
+    final Population population;
+    final Results results;
+    final TaskQueue tasks;
+    final Services services;
+    final StallFinder stalls;
+    final Meter meter = new Meter();
+
+    ShardParts(int index, Outlook outlook, Surroundings world, Driver driver) {
+        this.index = index;
+        this.world = world;
+        this.driver = driver;
+        // The image of a state that has filled the heap would keep the node collecting garbage until it restarted.
+        paging = world.tuning().paging().polling(this::leaveIfDismissed);
+        LoadedProgram program = world.program();
+        tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
+        links = new Links(
+                index,
+                outlook.owners(),
+                outlook.standing().committed(),
+                world.conveyor(),
+                world.pages(),
+                world.trace().clock(),
+                world.nanoClock());
+        incarnation = outlook.owners().get(index).incarnation();
+        subscriptions = new Subscriptions(
+                new Parcel.Origin(index, incarnation), world.relay(), tracer, world.nanoClock(), driver::isDismissed);
+        futures = new FutureTable(
+                program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
+        dispatch = new Dispatch(index, links, tracer);
+        gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
+        post = new Post(
+                index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
+        arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
+        sweeper = new Sweeper(post, links);
+        population = new Population(
+                program, post, sweeper, futures, tracer, world.tuning().queueBytes());
+        post.tell(population);
+        results = new Results(index, incarnation, world, driver, tracer);
+        tasks = new TaskQueue(
+                futures,
+                population::taskThrew,
+                world.tuning().queueBytes(),
+                world.tuning().sliceNs());
+        services = new Services(population, tasks, results::add);
+        stalls = new StallFinder(index, population, this::passOn);
+    }
+
+    long nowNs() {
+        return world.nanoClock().getAsLong();
+    }
+
+    int homeOf(FutureName name) {
+        return world.program().shardOf(name.caller());
+    }
+
+    boolean hasAwakeObjects() {
+        return population.awake() > 0;
+    }
+
+    private @Nullable Traced latestObject() {
+        return services.traced();
+    }
+
+    private void passOn(Inquiry inquiry, int shard) {
+        world.network().toHost(links.nodeOf(shard), new Direction.Inquire(shard, inquiry).toPacket());
+    }
+
+    private void await(Cell future) {
+        services.await(future);
+    }
+
+    void leaveIfDismissed() {
+        if (driver.isDismissed()) {
+            throw new Dismissal();
+        }
+    }
+
+    String nameOf(long id) {
+        return world.program().isWired(id) ? world.program().nameOf(id) : id < 0 ? "the wiring" : "child " + id;
+    }
+}

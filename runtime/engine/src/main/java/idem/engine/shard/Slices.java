@@ -1,0 +1,192 @@
+package idem.engine.shard;
+
+import idem.engine.insight.Occupation;
+import idem.engine.scheduling.Work;
+import idem.engine.serving.Glances;
+import idem.engine.serving.Server;
+import idem.engine.tasks.TaskRunner;
+import idem.engine.trace.WaitKind;
+
+/** Runs a shard's objects and tasks a slice at a time, and accounts for the time that the shard has a thread. */
+final class Slices {
+    /** The share of a slice that others may cut off. With all of it, a shard might get nothing done. */
+    private static final double MOST_GIVEN_UP = 0.95;
+
+    private static final int LONG_METHOD_SLICES = 64;
+
+    private final ShardParts parts;
+    private final TaskRunner taskRunner;
+    private final Server server;
+
+    private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
+    private boolean inTasks;
+    private long enteredNs;
+    /** In all, the time that went on what had come, before a slice or without one. */
+    private long receivingNs;
+    /** Whether it has had a slice since it last gave the thread back. */
+    private boolean sliced;
+
+    private long sliceEndNs;
+    private long computingSlices;
+    private long lendableTaskNs;
+
+    Slices(ShardParts parts) {
+        this.parts = parts;
+        taskRunner = parts.world.newTaskRunner(parts.tasks, this::isSliceOver);
+        server = new Server(
+                parts.population,
+                parts.services,
+                this::isSliceOver,
+                parts.world.tuning().roundTrips());
+    }
+
+    /** Returns the time from which the shard is charged for its thread. */
+    long enteredNs() {
+        return enteredNs;
+    }
+
+    long steps() {
+        return server.steps();
+    }
+
+    /** Returns the time. */
+    long beginSnapshot() {
+        stage = Occupation.Stage.CHECKPOINT;
+        long startNs = parts.nowNs();
+        parts.tracer.begin(WaitKind.CHECKPOINT, startNs);
+        return startNs;
+    }
+
+    /** Returns the time. A snapshot is no part of the shard's load. */
+    long endSnapshot() {
+        enteredNs = parts.nowNs();
+        return enteredNs;
+    }
+
+    void leave() {
+        long leftNs = parts.nowNs();
+        receivingNs += sliced ? 0 : leftNs - enteredNs;
+        sliced = false;
+        parts.gauge.update(
+                leftNs,
+                new LoadGauge.Totals(
+                        parts.meter.spent(leftNs - enteredNs), receivingNs, server.steps(), lendableTaskNs));
+        parts.tracer.begin(nextWait(), leftNs);
+    }
+
+    void enter() {
+        enteredNs = parts.nowNs();
+        parts.tracer.begin(WaitKind.MESSAGES, enteredNs);
+        parts.post.enterThread();
+    }
+
+    long run(Work work) {
+        if (work == Work.TASKS && parts.tasks.size() > 0 && !parts.tasks.isHeldBack()) {
+            beginSlice(work);
+            int tasksBefore = parts.tasks.size();
+            taskRunner.runSlice();
+            long ranNs = parts.nowNs() - enteredNs;
+            lendableTaskNs += parts.tasks.canLend() ? ranNs : 0;
+            if (!parts.tasks.hasAwaited()) {
+                parts.meter.ranAhead(ranNs);
+            }
+            computingSlices = parts.tasks.size() == tasksBefore && !parts.hasAwakeObjects() ? computingSlices + 1 : 0;
+        } else if (work == Work.OBJECTS && parts.hasAwakeObjects()) {
+            beginSlice(work);
+            long stepsBefore = server.steps();
+            server.runSlice(parts.world.tuning().pollQuantum());
+            boolean onlyComputed =
+                    server.steps() == stepsBefore + 1 && parts.hasAwakeObjects() && parts.dispatch.isEmpty();
+            computingSlices = onlyComputed ? computingSlices + 1 : 0;
+        }
+        turnToMessages();
+        return parts.tracer.lookedNs() - enteredNs;
+    }
+
+    long runTurn(boolean entered, long startNs) {
+        enteredNs = entered ? enteredNs : startNs;
+        beginSlice(
+                Work.OBJECTS,
+                entered ? parts.nowNs() : startNs,
+                parts.world.tuning().longTurnNs());
+        server.runSlice(parts.world.tuning().pollQuantum());
+        computingSlices = 0;
+        long nowNs = parts.nowNs();
+        stage = Occupation.Stage.MESSAGES;
+        parts.tracer.begin(WaitKind.MESSAGES, nowNs);
+        return nowNs;
+    }
+
+    long stepAside(long nowNs) {
+        var _ = parts.meter.spent(nowNs - enteredNs);
+        parts.tracer.begin(WaitKind.TURNS, nowNs);
+        return nowNs;
+    }
+
+    long activity() {
+        return server.steps() + taskRunner.steps() + parts.arrivals.segments() + parts.subscriptions.activity();
+    }
+
+    long computingSlices() {
+        return computingSlices;
+    }
+
+    Occupation occupation() {
+        Occupation.Stage now = stage;
+        if (now != Occupation.Stage.OBJECTS) {
+            return new Occupation(now, "", "");
+        }
+        return inTasks ? new Occupation(now, lastRunning(), "(tasks)") : Glances.running(parts.services);
+    }
+
+    String lastRunning() {
+        return inTasks ? parts.nameOf(taskRunner.latestCaller()) : parts.services.lastRunning();
+    }
+
+    void turnToMessages() {
+        if (stage != Occupation.Stage.MESSAGES) {
+            stage = Occupation.Stage.MESSAGES;
+            parts.tracer.begin(WaitKind.MESSAGES);
+        }
+    }
+
+    /** Subscriptions need the time only roughly, so a long method's slices are spared two readings of the clock in six. */
+    void flushSubscriptions() {
+        boolean inLongMethod = !inTasks && computingSlices >= LONG_METHOD_SLICES;
+        parts.subscriptions.flush(parts.links.checkpointed(), inLongMethod ? enteredNs : parts.nowNs());
+    }
+
+    private void beginSlice(Work work) {
+        // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
+        flushSubscriptions();
+        parts.links.flush();
+        beginSlice(work, parts.nowNs(), parts.world.tuning().sliceNs());
+    }
+
+    private void beginSlice(Work work, long nowNs, long lengthNs) {
+        receivingNs += nowNs - enteredNs;
+        sliced = true;
+        sliceEndNs = nowNs + lengthNs;
+        inTasks = work == Work.TASKS;
+        parts.tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);
+        stage = Occupation.Stage.OBJECTS;
+    }
+
+    /** An object that has nothing to do is most often woken by an arrival, and then its wait counts for nothing. */
+    private WaitKind nextWait() {
+        if (parts.hasAwakeObjects() && parts.driver.isPaused()) {
+            return WaitKind.MEMORY;
+        }
+        return parts.hasAwakeObjects() || parts.tasks.hasAwaited() ? WaitKind.CORE : WaitKind.FUTURE;
+    }
+
+    private boolean isSliceOver() {
+        parts.leaveIfDismissed();
+        long nowNs = parts.nowNs();
+        parts.tracer.sample(nowNs);
+        long leftNs = sliceEndNs - nowNs;
+        return leftNs <= 0
+                || (!inTasks && parts.tasks.isCrowded())
+                || (leftNs < MOST_GIVEN_UP * parts.world.tuning().sliceNs() && parts.driver.isHurried());
+    }
+}
