@@ -57,7 +57,7 @@ class CheckCommandTest {
                 "check catloss --input src",
                 "check hello --fast",
                 "check hello again",
-                "check catloss --set samples=2",
+                "check catloss --set sampels=2",
                 "generate huge 1 nowhere",
                 "generate small 1 pom.xml",
                 "reference hello --out pom.xml",
