@@ -21,3 +21,5 @@ with flushes of the links, and a hook for each would hide that.
 **Not done.** `Shard` still has about 60 public methods, most of one line. They are the host's view of a shard, and should shrink with its readers in `host`.
 
 **Checked** by the simulator's hash of all that happened, which counts each reading of the clock: it is the same before and after for 25 seeds of each of 28 programs.
+At first 58 of the 700 differed, all in programs that throw. A checkpoint of an exception holds its whole stack, the engine's frames too, so moving a method changes the image's size.
+With the frames of this package left out of both builds' images, none differs.
