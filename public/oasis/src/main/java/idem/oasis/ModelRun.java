@@ -27,6 +27,14 @@ final class ModelRun {
     static final String RETURN_PERIODS = "return_period:i";
 
     private static final String SETTINGS = "analysis_settings.json";
+    private static final String COMMAND_LINE = "oasislmf.json";
+
+    /** Those of Oasis's own options that change the losses, as {@link #COMMAND_LINE} names them. */
+    private static final String LOSS_OPTIONS = ".*(alloc_rule|random_generator|effective_damageability|peril_filter).*";
+
+    /** An event's random numbers are kept in one array. */
+    private static final long MAX_RANDOM_NUMBERS = 2_000_000_000;
+
     private static final List<String> OPTIONS = List.of(
             "samples",
             "random_generator",
@@ -54,6 +62,16 @@ final class ModelRun {
         if (!streamed && settings.requests().isEmpty()) {
             throw new InvalidInputException(file, "asks for no results; set gul_output, il_output or ri_output");
         }
+        if (folder.hasFile(COMMAND_LINE)) {
+            for (String name :
+                    JsonObject.parse(COMMAND_LINE, folder.bytes(COMMAND_LINE)).names()) {
+                if (name.matches(LOSS_OPTIONS)) {
+                    throw new InvalidInputException(
+                            COMMAND_LINE,
+                            name + " is not read from this file; move it to settings.csv, as docs/oasis.md describes");
+                }
+            }
+        }
         String bins = folder.firstOf("static/damage_bin_dict", "model_data/damage_bin_dict", "model/damage_bin_dict");
         model = bins.substring(0, bins.indexOf('/') + 1);
     }
@@ -78,6 +96,14 @@ final class ModelRun {
         requireInts(table("events"), "event_id", eventIds);
         requireInts(PORTFOLIO + "items", "item_id", items.ids());
         Portfolio portfolio = Portfolio.read(folder, PORTFOLIO, items, vulnerabilities, true);
+        long groups = Math.max(
+                portfolio.damageStreams().groupIds().length,
+                portfolio.hazardStreams().groupIds().length);
+        if (groups * sampling.samples() > MAX_RANDOM_NUMBERS) {
+            throw new InvalidInputException(
+                    PORTFOLIO + "items",
+                    "has " + groups + " groups, which allow at most " + MAX_RANDOM_NUMBERS / groups + " samples");
+        }
         List<String> directories = programmeDirectories();
         List<Programme> programmes = directories.isEmpty()
                 ? List.of()

@@ -8,9 +8,9 @@ import java.util.List;
 
 /** Takes one of three kinds of folder, which {@code docs/oasis.md} describes. */
 public final class Oasis implements Program {
-    /** These tables describe the others, went into making them, or are results. Reports read some of them if they need to. */
+    /** These tables describe the others, went into making them, or are results. Some are read only where they are needed. */
     private static final String HARMLESS = "settings|(.*/)?(expected|output)/.*|(.*/)?("
-            + "(intensity_bin|areaperil|area_peril|vulnerability)_dict|quantile|returnperiods|correlations|fm_xref"
+            + "(intensity_bin|areaperil|area_peril|vulnerability)_dict|quantile|returnperiods|correlations|fm_xref|fm_profile"
             + "|(gul|fm|ri|rl)summaryxref|(gul|fm)_summary_map|\\w+_summary-info|account|location|ri_info|ri_scope"
             + "|keys|keys-errors)";
 

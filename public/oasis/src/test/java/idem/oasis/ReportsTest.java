@@ -199,6 +199,12 @@ class ReportsTest {
     }
 
     @Test
+    void anOptionInOasissOwnConfigurationIsNotPassedOver() {
+        folder.text("oasislmf.json", "{\"model_data_dir\": \"static\", \"kernel_alloc_rule_gul\": 2}");
+        folder.assertRefused("oasislmf.json: kernel_alloc_rule_gul is not read from this file");
+    }
+
+    @Test
     void occurrencesInCsvNeedTheNumberOfYears() {
         folder.files.remove("settings.csv");
         folder.assertRefused("static/occurrence_lt.csv: does not say how many periods there are");
