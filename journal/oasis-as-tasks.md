@@ -36,3 +36,7 @@ client's check of this program takes 2 s, which the leader then repeats. The aim
 
 **Wrong guess.** We took a task's scratch arrays never to be stored. A checkpoint stores the frames of a task that has begun, so the run on 8 cores wrote 14 GB. Batches of 1,000 losses an item
 instead of 100, with two tasks ahead instead of three, and sampling a row in one call instead of one call a sample, took a run of 200 samples from 119 to 93 processor seconds, and its writes from 4.7 to 3.1 GB. They were not timed apart.
+
+**Tried on the sampling loop,** alternately, with 200 samples on 8 cores, in processor seconds: as it was, 112, 103 and 115; with 64 columns at once, 111, 107 and 111, which was not kept; with Philox's
+rounds written out, 105, 100 and 109. That is still about 40 ns for an item's sample through to the summaries, on a crowded machine. We reckon 10 ns for the arithmetic: half a Philox block,
+two table look-ups, and seven passes over a row. The profile is flat, and about a sixth of it is the checks for suspension in short loops. `Lanes` was not tried, since its kernels can't index a table.

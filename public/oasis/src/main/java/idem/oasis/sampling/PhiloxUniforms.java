@@ -6,7 +6,6 @@ package idem.oasis.sampling;
  * when it is needed, so only the strata are kept.
  */
 final class PhiloxUniforms implements Uniforms {
-    private static final int ROUNDS = 7;
     private static final int OFFSETS = 0;
     private static final int SHUFFLE = 1;
     private static final long LOW = 0xffffffffL;
@@ -55,25 +54,40 @@ final class PhiloxUniforms implements Uniforms {
         }
     }
 
-    /** Fills at least the words from {@code from} up to {@code to}. */
+    /**
+     * Fills at least the words from {@code from} up to {@code to}. The counter's four words are kept in two longs, and the
+     * rounds are written out, since in Idem each turn of a loop checks whether to suspend.
+     */
     private void generate(int key, int tag, int from, int to) {
         for (int block = from >> 2; block << 2 < to; block++) {
-            long a = block;
-            long b = tag;
-            long c = 0;
-            long d = 0;
-            for (int round = 0; round < ROUNDS; round++) {
-                long first = a * 0xD2511F53L;
-                long second = c * 0xCD9E8D57L;
-                a = (second >>> 32 ^ b ^ (key + round * 0x9E3779B9L)) & LOW;
-                c = (first >>> 32 ^ d ^ round * 0xBB67AE85L) & LOW;
-                b = second;
-                d = first;
-            }
-            words[4 * block] = a;
-            words[4 * block + 1] = b & LOW;
-            words[4 * block + 2] = c;
-            words[4 * block + 3] = d & LOW;
+            long left0 = (long) block << 32 | tag;
+            long right0 = 0;
+            long left1 = left(left0, right0, key, 0);
+            long right1 = right(left0, right0, 0);
+            long left2 = left(left1, right1, key, 1);
+            long right2 = right(left1, right1, 1);
+            long left3 = left(left2, right2, key, 2);
+            long right3 = right(left2, right2, 2);
+            long left4 = left(left3, right3, key, 3);
+            long right4 = right(left3, right3, 3);
+            long left5 = left(left4, right4, key, 4);
+            long right5 = right(left4, right4, 4);
+            long left6 = left(left5, right5, key, 5);
+            long right6 = right(left5, right5, 5);
+            long left7 = left(left6, right6, key, 6);
+            long right7 = right(left6, right6, 6);
+            words[4 * block] = left7 >>> 32;
+            words[4 * block + 1] = left7 & LOW;
+            words[4 * block + 2] = right7 >>> 32;
+            words[4 * block + 3] = right7 & LOW;
         }
+    }
+
+    private static long left(long left, long right, int key, int round) {
+        return ((right >>> 32) * 0xCD9E8D57L) ^ ((left ^ (key + round * 0x9E3779B9L)) << 32);
+    }
+
+    private static long right(long left, long right, int round) {
+        return ((left >>> 32) * 0xD2511F53L) ^ ((right ^ (round * 0xBB67AE85L)) << 32);
     }
 }
