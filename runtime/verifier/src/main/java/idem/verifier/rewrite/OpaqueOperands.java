@@ -16,7 +16,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Hides patterns of integer arithmetic that C2, the optimizing compiler of Java 25, gets wrong, and for which it has no
- * flag. Each is broken by adding {@link idem.verifier.runtime.Opaque a zero that it can't see} to one operand.
+ * flag. Each is broken by adding {@link idem.verifier.runtime.Opaque a zero that it can't see} to one value.
  *
  * <ul>
  *   <li><b>Comparisons.</b> C2 merges neighbouring tests of {@code (a, b)} and {@code (b, a)} even if only one is signed
@@ -34,6 +34,12 @@ import org.objectweb.asm.tree.MethodNode;
 final class OpaqueOperands {
     private static final String OPAQUE = Substitutes.RUNTIME + "Opaque";
     private static final int COUNTER_MASK = 0x7fff;
+
+    private static final Set<String> NUMBER_CLASSES =
+            Set.of("java/lang/Integer", "java/lang/Long", "java/lang/Number", "java/lang/Math", "java/lang/StrictMath");
+
+    private static final Set<Integer> FINAL_USES =
+            Set.of(Opcodes.I2B, Opcodes.IXOR, Opcodes.LXOR, Opcodes.I2F, Opcodes.I2D, Opcodes.L2F, Opcodes.L2D);
 
     private final InsnList code;
 
@@ -98,14 +104,24 @@ final class OpaqueOperands {
                     addLongZero(instruction);
                 }
             }
-            case Opcodes.INVOKESTATIC -> rewriteCall((MethodInsnNode) instruction);
+            case Opcodes.INVOKESTATIC, Opcodes.INVOKEVIRTUAL -> rewriteCall((MethodInsnNode) instruction);
             case Opcodes.LMUL -> {
                 if (literal(instruction.getPrevious()) == null) {
                     addLongZero(instruction);
                 }
             }
+            // Added to the result, the zero would make a loop that stores shorts ten times as slow.
             case Opcodes.I2S -> addIntZero(instruction);
-            case Opcodes.IAND, Opcodes.ISHR, Opcodes.IUSHR -> hideTruncation(instruction);
+            case Opcodes.IAND, Opcodes.IREM, Opcodes.ISHR, Opcodes.IUSHR -> {
+                if (mayTruncateCounter(instruction.getOpcode(), instruction)) {
+                    addIntZero(instruction.getNext());
+                }
+            }
+            case Opcodes.LAND, Opcodes.LREM, Opcodes.LUSHR -> {
+                if (mayTruncateCounter(instruction.getOpcode(), instruction)) {
+                    addLongZero(instruction.getNext());
+                }
+            }
             default -> {}
         }
     }
@@ -132,38 +148,56 @@ final class OpaqueOperands {
         }
     }
 
-    /** The JDK's comparisons are inlined, and then are the program's own. */
+    /** These methods of the JDK's are inlined, and are then as good as the program's own arithmetic. */
     private void rewriteCall(MethodInsnNode call) {
-        if ((call.name.equals("compare") || call.name.equals("compareUnsigned"))
-                && literal(call.getPrevious()) == null) {
-            switch (call.owner) {
-                case "java/lang/Integer" -> addIntZero(call);
-                case "java/lang/Long" -> addLongZero(call);
-                default -> {}
+        if (!NUMBER_CLASSES.contains(call.owner)) {
+            return;
+        }
+        switch (call.name) {
+            case "compare", "compareUnsigned" -> {
+                if (literal(call.getPrevious()) == null) {
+                    addZero(call.desc.startsWith("(JJ)"), call);
+                }
             }
+            case "floorMod", "ceilMod", "remainderUnsigned" -> {
+                if (mayTruncateCounter(Opcodes.IREM, call)) {
+                    addZero(call.desc.endsWith(")J"), call.getNext());
+                }
+            }
+            case "divideUnsigned", "shortValue" -> addZero(call.desc.endsWith(")J"), call.getNext());
+            default -> {}
         }
     }
 
-    /** A literal stays as it is, since C2 makes good use of it. Any other right operand may be the counter or a constant. */
-    private void hideTruncation(AbstractInsnNode operation) {
-        AbstractInsnNode right = operation.getPrevious();
-        Number literal = literal(right);
-        if (literal == null) {
-            addIntZero(operation);
-        } else if (mayTruncateCounter(operation.getOpcode(), literal.intValue())) {
-            addIntZero(right);
+    /** C2 makes a mask of a remainder, of two masks, and of shifts to the left and back, also by way of longs. */
+    private static boolean mayTruncateCounter(int opcode, AbstractInsnNode operation) {
+        if (isUsedUp(operation)) {
+            return false;
         }
-    }
-
-    private static boolean mayTruncateCounter(int opcode, int literal) {
-        int distance = literal & (Integer.SIZE - 1);
+        Number right = literal(operation.getPrevious());
+        if (right == null) {
+            return true;
+        }
         return switch (opcode) {
-            // C2 joins two masks into one.
-            case Opcodes.IAND -> (literal & 0xffff) == COUNTER_MASK;
-            // It makes a mask of a shift to the left and back.
-            case Opcodes.IUSHR -> -1 >>> distance == COUNTER_MASK;
-            default -> distance == Byte.SIZE || distance == Short.SIZE;
+            case Opcodes.IAND, Opcodes.LAND -> (right.intValue() & 0xffff) == COUNTER_MASK;
+            case Opcodes.IREM, Opcodes.LREM -> Math.abs(right.longValue()) == COUNTER_MASK + 1;
+            // C2 joins unsigned shifts, so any that leaves enough bits may be a part of the one back.
+            case Opcodes.IUSHR -> Integer.compareUnsigned(-1 >>> right.intValue(), COUNTER_MASK) >= 0;
+            case Opcodes.LUSHR -> Long.compareUnsigned(-1L >>> right.intValue(), COUNTER_MASK) >= 0;
+            default -> Set.of(Byte.SIZE, Short.SIZE).contains(right.intValue() & (Integer.SIZE - 1));
         };
+    }
+
+    /** An index, or a value that is at once tested, mixed with another, made real or cut shorter, does not become the counter. */
+    private static boolean isUsedUp(AbstractInsnNode operation) {
+        AbstractInsnNode next = operation.getNext();
+        if (literal(next) instanceof Integer mask && next.getNext().getOpcode() == Opcodes.IAND) {
+            return mask >= 0 && mask < COUNTER_MASK;
+        }
+        int opcode = next.getOpcode();
+        return FINAL_USES.contains(opcode)
+                || (opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
+                || (opcode >= Opcodes.IFEQ && opcode <= Opcodes.IFLE);
     }
 
     private static @Nullable Number literal(@Nullable AbstractInsnNode instruction) {
@@ -180,7 +214,15 @@ final class OpaqueOperands {
         };
     }
 
-    /** Adds zero to what is on top of the stack when {@code next} is reached. */
+    /** Adds zero to what is on top of the stack just before {@code next}. */
+    private void addZero(boolean isLong, AbstractInsnNode next) {
+        if (isLong) {
+            addLongZero(next);
+        } else {
+            addIntZero(next);
+        }
+    }
+
     private void addIntZero(AbstractInsnNode next) {
         code.insertBefore(next, new FieldInsnNode(Opcodes.GETSTATIC, OPAQUE, "intZero", "I"));
         code.insertBefore(next, new InsnNode(Opcodes.IADD));
