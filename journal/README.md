@@ -105,6 +105,11 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
+- [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
+- [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
+- [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
+- [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
+- [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
 
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.

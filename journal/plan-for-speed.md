@@ -1,0 +1,83 @@
+# The plan for speed
+
+How five people build [the data path](queues-in-blocks.md), [staggered checkpoints](staggered-checkpoints.md) and [copies](copies-of-a-shard.md) side by side, in three rounds of about three hours.
+[The interfaces](seams-of-the-data-path.md) have a page of their own. **Every gain here is guessed,** from the measurements on those pages.
+
+| | today, measured | after round 1 | after round 2 | after round 3 | target |
+| --- | --- | --- | --- | --- | --- |
+| `flood`, ns a request on new nodes | 181 | 130 | 85 | 75 | 70 |
+| `million-short`, the same, with scalar sampling | 830 | 450 | 240 | 220 | |
+| with sampling in vectors | | | 160 | 140 | 180 |
+| `night` on 600 machines, under faults, with vectors | 77 s | 60 s | 45 s | 35 s | 30 s |
+
+`night` reaches 30 s only if step 5a finds a cause for the slow hops that can be removed.
+
+## How a step lands
+Earlier attempts either kept the old classes and gained a fifth, or landed whole and unread. So:
+
+1. A part is written new, beside the old, and must meet its budget in `StageBench` **before** it is switched in. The commit that switches deletes the old part. No option chooses between them.
+2. The new part is first compared with the old on random streams, cut at random places: the same positions, hashes and order.
+3. It then passes the simulators' tests unchanged, 2,000 fresh schedules, the fuzzer and `flood` under the standard faults. Receipts must equal those of the commit before.
+4. Its gain alone goes in the journal, by three alternating runs on a fresh seed, with `tree`, `stencil`, `fanout` and `tally` beside it.
+
+Each round ends with an independent check of the promises under load, and the last with 100,000 schedules.
+
+## Who owns what
+Paths are in `runtime/engine`, unless they name a module. The lists of parts in `ShardParts` and `ShardImage` are the only shared files.
+
+| track | owns |
+| --- | --- |
+| 1. Sending | new `blocks` and `sending`; `calls/Stub*` and `Outlet`; in `channels`, `Outbox`, `Dispatch`, `BatchWriter`, `Spool`, `Overdraft`, `Sweeper`, `Shortcut`, `Entry`, `StreamHash`; the verifier's part |
+| 2. Receiving | the rest of `channels`; `plan`, `partition`; `StageBench`; the client's start |
+| 3. Serving | `serving`, but for `PopulationImage`; the rest of `calls`; `tasks`, `futures`, `frames`, `scheduling`; `shard/Slices` |
+| 4. Checkpoints | `links`, `snapshot`, `checkpoint`, the rest of `shard`, `PopulationImage`, `CheckpointScheduler`; `cluster/store`; the engine's simulator |
+| 5. Cluster | the rest of `coordinator`; `host`, `run`, `protocol`, `placement`, `trace`; `cluster/overlay` and `transport`; `bench/machines` |
+
+## Round 1
+**Step 0 comes first, and takes track 1 about 45 minutes.** It alone may edit `channels` and `serving` meanwhile. It adds `Blocks` and the interfaces, splits `Post` in two, and puts today's classes behind them, with a copy at each seam.
+It numbers the rows as channels are made, until 2a has the plan do so. The simulator's traces must not change. The others begin with their first steps below, which don't touch those files.
+
+| step | what | gain | test | stop if |
+| --- | --- | --- | --- | --- |
+| 5a | Time each stage of a hop: sealed, handed over, written, read and written at the corner, read, taken in. | explains 10 to 21 s of `night` | a delay planted at each stage is reported there | |
+| 5b | On 32 nodes or more, give the heaviest hubs a machine each, a 32nd of all at most. It runs no tasks, holds no checkpoints and forwards nothing. | `night` 5 to 8 s | the simulator: kept through faults and drains | it gains under 5% on 64 machines |
+| 5c | Connect directly where a link is often on the critical path, for 8 peers a node at most, and between nodes of several cores up to 128. | `night` 3 to 8 s; half of `million`'s bytes | routing tests with those links cut | 5a clears the corners |
+| 4a | Shards wait to take their checkpoints, by ranks that 2a supplies; the new cadence. | little until 4c | random waits in the simulator | the worst wait after a fault grows by over 1 s |
+| 4b | Reuse checkpoints' buffers; skip clean groups; cache classes for a cohort; trim zeros. | `flood` 8 ns, `million-short` 100 | round trips; `snapshot` | |
+| 3a | Keep a program's classes between runs, by its code's hash. | up to 10 ns on a second run | two runs share no static state | |
+| 3b | Tasks in slabs. | `million-short` 60, `evening` 300 | tasks' and lending tests; `task` | under half of that |
+| 2a | `StageBench`; rows and ranks in the plan; the two kinds of hub apart. | | today's figures for each stage | |
+| 1a | Stubs as cursors, `SendTable`, `Sealer`, raw batches within a machine. | `flood` 25, `million-short` 100 | `send`, `seal`; spools and stalls | over 1.5 times its budgets |
+| 2b | `ReceiveTable`, and the merge over rows. | `flood` 20, `million-short` 120 | `arrive`, `merge`; ties, calls to itself, a checkpoint in mid-round | the same |
+
+Steps 1a and 2b keep today's layout of a batch, so that either can land first. `Shortcut` goes with 1a. If programs that take turns then lose over a fifth, hand their blocks across in `Sealer` instead.
+
+## Round 2
+
+| step | what | needs | gain | test | stop if |
+| --- | --- | --- | --- | --- | --- |
+| 1b | The new segment and lists of marks, in one commit that track 2 reviews and that may edit `Arrivals`. | 1a, 2b | `flood` 3; an idle period 30 ns | replays cut at every mark | |
+| 3c | `ObjectTable`, cohorts, fed objects first, and 4 MiB turns. | 1a, 2b | `flood` 25, `million-short` 90 | `serve`, `idle`; every way to stop at every place in a run | `flood` is over 110 with this in |
+| 3d | Running on demand. | 3c | `million-short` 40, mostly in checkpoints | each way to be woken; the fuzzer ends | any example is a tenth slower |
+| 4c | Stamps, and leaving out what was sent after the sender's checkpoint. | 2b, 4a | `flood` 10, `million-short` 50; `night` 90 KB and 2 s | its six invariants and three planted bugs | stored bytes fall by under a quarter, or runs under faults get slower |
+| 2c | Overlap the leader's check with the wiring, send the code ahead, and pack on all cores. | | `night` 4 s | invalid input is still refused first | |
+| 1c | Which classes may be copied; digests, points and muting. | 1a | | two members agree, and a planted difference is caught | a muted send takes over 8 ns |
+| 5d | Families that the plan fixes, with track 2's partition and track 4's links. | 1c | `night` 8 to 12 s | its five invariants | after 5b and 1a, regions are under 4 s of the path |
+| 5e | Remove what 5a found. | 5a | `night` 5 to 12 s | | |
+
+If 3c stops, profile before going on: the prototype's 35 ns then leaves out something that matters.
+
+## Round 3
+
+| step | what | gain | test | stop if |
+| --- | --- | --- | --- | --- |
+| 5f | Standbys and promotion. Then delete `Standbys` and its branches, or else these. | 1 to 3 s at a hub's loss | the hub is killed, paused and cut off, at each point | they save under 1 s against a plain restore |
+| 4d | Forks, for track 5 to call from the loads. | hot senders that the graph does not show | faults during a fork | no example or standby needs one |
+| 1d | Detached copies, for spot checks and audits. | | a flipped bit is found | they cost over 3% |
+| 2d | Confirming by a twin run. | | 100 flipped bits save no wrong result | |
+| 3e | The worst stage of a fresh profile, and then the small programs. | the rest | | |
+
+Go to 64 machines after 5a to 5c, and to 600 only after 5d and 4c. Go to `million` when `million-short` takes under 3,000 core-seconds.
+
+## Not designed here
+Streaming the catalogue, which also ends the hashing of its 37 MB in every checkpoint; spreading a large node's network over its cores; and the group's link in `million`, which alone needs about 48 s.
