@@ -36,13 +36,13 @@ Perils, regions, books and the group qualify. The catalogue and the policies don
 Receivers hear different copies, so a program or a machine that is not deterministic could give results of no single history. We prevent that at the source: **no word leaves a follower until its lead is known to have made it too.**
 
 - An object of a family folds all that it sends, muted or not, and all that it publishes, into a *digest*.
-- A *point* is the end of a request, or a call of `Idem.serve`, if anything was folded since the last point. So is every 4,096th send. Points are the same in every run.
+- A *point* is the end of a request, or a call of `Idem.serve`, if anything was folded since the last point. So is a halt, and the first place where the object could be suspended after 4,096 sends. Points must be the same in every run, and after a restore.
 - At each point the lead appends the digest to an ordinary channel to its followers, which needs no credit.
 - At each point a follower waits for that digest, and compares it. A difference fails the run, and names the object and both machines.
-- A follower seals its blocks only at a point that has matched, and always does so if the next digest has not come. Unsealed blocks stay through a yield, and are in its checkpoint.
+- A follower seals its blocks only at a point that has matched, and always does so if the next digest has not come. Its marks and spools wait too. All these stay through a yield, and are in its checkpoint.
 - Credit holds a family's objects back only at points. Otherwise a follower could wait for the rest of a request that its lead can't finish.
 
-That adds one hop to a follower's words, which in the main job is outside the loop. The lead's history is *the* history. A follower's inbox of digests is a trace of it, so `CatchUp` and `ReplayGate` treat a lead's replay as they treat any.
+That adds one hop to a follower's words. `night` sends far enough ahead to hide it, but `flood` may lose up to 1.4 s for each family on its path, at 400 hops of 3.5 ms (computed). So digests go by direct connections, and never linger. The lead's history is *the* history. A follower's inbox of digests is a trace of it, so `CatchUp` and `ReplayGate` treat a lead's replay as they treat any.
 
 ## The rest of the protocol
 
@@ -52,6 +52,7 @@ That adds one hop to a follower's words, which in the main job is outside the lo
 | Sending to a family | A channel has one row, and its segment is packed once and appended to each member's link. |
 | Credit | A sender obeys the least of the members' credits. A receiver gives credit to each member that sends to it. |
 | Repeats | They are dropped by each channel's position and hash, as a replay's are. |
+| Fencing | As today, by incarnations. A receiver also ignores the words of a member that no longer has it in its share, and all that comes from a deleted one. |
 | Checkpoints | Every member takes its own, and a commit needs them all. A muted channel keeps only its last key. |
 | Results, logs, counts, the receipt | Only the lead's count, and the coordinator refuses others'. A follower keeps what it publishes until the lead says that it is saved. |
 | The end | In the census, each end of a channel counts once for each shard at its other end. A follower that waits for a digest waits for its lead, for `StallFinder`. |
@@ -59,10 +60,11 @@ That adds one hop to a follower's words, which in the main job is outside the lo
 
 **Losing a lead that has a standby.** One entry deletes the lead, makes the standby lead, and abandons the epoch. That counts as a change of owner, so the gate closes. The new lead stops waiting for digests. Receivers doubt their channels from the family,
 and it answers as soon as it is level, which is about one hop of work. It offers its unsaved results, and those that were saved are compared by name and hash. Nothing is fetched, restored or resent.
+If both are lost, the standby is deleted and the lead restored. If the new lead is lost too, it is restored from its own checkpoint, and ignores the digests in that.
 
 **Forking** makes a copy in a running program. Shards that may be forked keep digests from the start, and their log of them until each commit. Between a commit and the next call, one entry adds a shard whose checkpoint is its parent's committed one,
-and gives it a share. Senders start its link with a copy of the parent's log, and so does the lead with its digests. The copy sends the checkpoint's stored batches that are in its share. To its receivers this is a recovery. A parent that gives a share away mutes it,
-and drops those links. Shares are only ever divided, since a muted channel has no position to go on from.
+and gives it a share. Senders start its link with a copy of the parent's log and credit, and so does the lead with its digests. **A sender that is restored before the next commit sends the copy what it had stored for the parent.**
+The copy sends the checkpoint's stored batches that are in its share, and expects digests from where that checkpoint had got. To its receivers this is a recovery. A parent that gives a share away mutes it. Shares are only ever divided, since a muted channel has no position to go on from.
 
 ## Finding what to copy
 1. **From the graph,** so that the first period has it. An object that may be copied, and has over twice a node's mean number of receivers on other shards, gets a shard of its own. The largest are divided first, until an eighth of the nodes have an extra copy.

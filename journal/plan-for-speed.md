@@ -5,12 +5,12 @@ How five people build [the data path](queues-in-blocks.md), [staggered checkpoin
 
 | | today, measured | after round 1 | after round 2 | after round 3 | target |
 | --- | --- | --- | --- | --- | --- |
-| `flood`, ns a request on new nodes | 181 | 130 | 85 | 75 | 70 |
-| `million-short`, the same, with scalar sampling | 830 | 450 | 240 | 220 | |
-| with sampling in vectors | | | 160 | 140 | 180 |
+| `flood`, ns a request on new nodes | 181 | 130 | 90 | 80 | 70 |
+| `million-short`, the same, with scalar sampling | 830 | 450 | 270 | 240 | |
+| with sampling in vectors | | | 185 | 155 | 180 |
 | `night` on 600 machines, under faults, with vectors | 77 s | 60 s | 45 s | 35 s | 30 s |
 
-`night` reaches 30 s only if step 5a finds a cause for the slow hops that can be removed.
+So the steps that we can name end a little short of two targets. `night` reaches 30 s only if step 5a finds a cause for the slow hops that can be removed.
 
 ## How a step lands
 Earlier attempts either kept the old classes and gained a fifth, or landed whole and unread. So:
@@ -28,21 +28,21 @@ Paths are in `runtime/engine`, unless they name a module. The lists of parts in 
 | track | owns |
 | --- | --- |
 | 1. Sending | new `blocks` and `sending`; `calls/Stub*` and `Outlet`; in `channels`, `Outbox`, `Dispatch`, `BatchWriter`, `Spool`, `Overdraft`, `Sweeper`, `Shortcut`, `Entry`, `StreamHash`; the verifier's part |
-| 2. Receiving | the rest of `channels`; `plan`, `partition`; `StageBench`; the client's start |
-| 3. Serving | `serving`, but for `PopulationImage`; the rest of `calls`; `tasks`, `futures`, `frames`, `scheduling`; `shard/Slices` |
+| 2. Receiving | the rest of `channels`; the rest of `plan`; `partition`; `StageBench`; the client's start |
+| 3. Serving | `serving`, but for `PopulationImage`; the rest of `calls`; `tasks`, `futures`, `frames`, `scheduling`; `shard/Slices`, `plan/LoadedProgram` |
 | 4. Checkpoints | `links`, `snapshot`, `checkpoint`, the rest of `shard`, `PopulationImage`, `CheckpointScheduler`; `cluster/store`; the engine's simulator |
 | 5. Cluster | the rest of `coordinator`; `host`, `run`, `protocol`, `placement`, `trace`; `cluster/overlay` and `transport`; `bench/machines` |
 
 ## Round 1
-**Step 0 comes first, and takes track 1 about 45 minutes.** It alone may edit `channels` and `serving` meanwhile. It adds `Blocks` and the interfaces, splits `Post` in two, and puts today's classes behind them, with a copy at each seam.
-It numbers the rows as channels are made, until 2a has the plan do so. The simulator's traces must not change. The others begin with their first steps below, which don't touch those files.
+**Step 0 comes first, and takes track 1 about an hour.** It alone may edit `channels` and `serving` meanwhile. It adds `Blocks` and the interfaces, splits `Post` in two, and puts today's classes behind them, with a copy at each seam.
+It numbers the rows as channels are made, until 2a has the plan do so. The simulator's traces must not change. Meanwhile the others do the cheap steps that touch none of those files: 5a, 5b, 4a, 3a and 2a.
 
 | step | what | gain | test | stop if |
 | --- | --- | --- | --- | --- |
 | 5a | Time each stage of a hop: sealed, handed over, written, read and written at the corner, read, taken in. | explains 10 to 21 s of `night` | a delay planted at each stage is reported there | |
 | 5b | On 32 nodes or more, give the heaviest hubs a machine each, a 32nd of all at most. It runs no tasks, holds no checkpoints and forwards nothing. | `night` 5 to 8 s | the simulator: kept through faults and drains | it gains under 5% on 64 machines |
 | 5c | Connect directly where a link is often on the critical path, for 8 peers a node at most, and between nodes of several cores up to 128. | `night` 3 to 8 s; half of `million`'s bytes | routing tests with those links cut | 5a clears the corners |
-| 4a | Shards wait to take their checkpoints, by ranks that 2a supplies; the new cadence. | little until 4c | random waits in the simulator | the worst wait after a fault grows by over 1 s |
+| 4a | The new cadence, and stamps on batches. The simulator delays shards' checkpoints at random, by up to 1.5 s. | `night` 2 s | today's promises under those delays | the worst wait after a fault grows by over 1 s |
 | 4b | Reuse checkpoints' buffers; skip clean groups; cache classes for a cohort; trim zeros. | `flood` 8 ns, `million-short` 100 | round trips; `snapshot` | |
 | 3a | Keep a program's classes between runs, by its code's hash. | up to 10 ns on a second run | two runs share no static state | |
 | 3b | Tasks in slabs. | `million-short` 60, `evening` 300 | tasks' and lending tests; `task` | under half of that |
@@ -59,7 +59,7 @@ Steps 1a and 2b keep today's layout of a batch, so that either can land first. `
 | 1b | The new segment and lists of marks, in one commit that track 2 reviews and that may edit `Arrivals`. | 1a, 2b | `flood` 3; an idle period 30 ns | replays cut at every mark | |
 | 3c | `ObjectTable`, cohorts, fed objects first, and 4 MiB turns. | 1a, 2b | `flood` 25, `million-short` 90 | `serve`, `idle`; every way to stop at every place in a run | `flood` is over 110 with this in |
 | 3d | Running on demand. | 3c | `million-short` 40, mostly in checkpoints | each way to be woken; the fuzzer ends | any example is a tenth slower |
-| 4c | Stamps, and leaving out what was sent after the sender's checkpoint. | 2b, 4a | `flood` 10, `million-short` 50; `night` 90 KB and 2 s | its six invariants and three planted bugs | stored bytes fall by under a quarter, or runs under faults get slower |
+| 4c | Receivers wait to take their checkpoints, and leave out what was sent after their senders'. | 2b, 4a | `flood` 10, `million-short` 50; `night` 90 KB and 2 s | its six invariants and three planted bugs | stored bytes fall by under a quarter, or runs under faults get slower |
 | 2c | Overlap the leader's check with the wiring, send the code ahead, and pack on all cores. | | `night` 4 s | invalid input is still refused first | |
 | 1c | Which classes may be copied; digests, points and muting. | 1a | | two members agree, and a planted difference is caught | a muted send takes over 8 ns |
 | 5d | Families that the plan fixes, with track 2's partition and track 4's links. | 1c | `night` 8 to 12 s | its five invariants | after 5b and 1a, regions are under 4 s of the path |
@@ -78,6 +78,20 @@ If 3c stops, profile before going on: the prototype's 35 ns then leaves out some
 | 3e | The worst stage of a fresh profile, and then the small programs. | the rest | | |
 
 Go to 64 machines after 5a to 5c, and to 600 only after 5d and 4c. Go to `million` when `million-short` takes under 3,000 core-seconds.
+
+## What walking through it changed
+We followed a claim, a hot sender and pairs of failures through the first draft, on paper. Nothing of the protocols has been run. Each of these was wrong, and needs a test:
+
+| case | what broke |
+| --- | --- |
+| A claim crosses a block's end. | The merge saw two runs, and took a round for each. |
+| A mark lies between two segments of one batch. | A list of marks at the batch's end made a gap. |
+| A slab holds a task that never ends. | It could keep an awaited one from running. |
+| A region has no policies, or its receivers never run dry. | It was passed over with nothing to wake it but a full inbox or a commit. |
+| A copy makes its 4,096th send where it can't be suspended. | It could not wait for the digest. |
+| A sender is lost just after its receiver was forked. | Its stored batches reached only the parent. |
+| A parent's late batch follows its fork's words, and the receiver is then lost. | The parent resumed beyond a gap. |
+| A value that mentions a future travels during a long epoch. | Shards that had taken their checkpoints refused it for as long as its home waited. |
 
 ## Not designed here
 Streaming the catalogue, which also ends the hashing of its 37 MB in every checkpoint; spreading a large node's network over its cores; and the group's link in `million`, which alone needs about 48 s.

@@ -59,14 +59,14 @@ and is 0 outside its sender's turn. So credit, ownership and closing cost nothin
 A turn's channels are *sealed* when it ends, or at 4 MiB. Those of up to 64 brief turns are sealed together.
 
 - **To the same shard,** the blocks are linked to the receiver's row. Nothing is copied or hashed.
-- **To another,** they are hashed and copied to the link's log while they are in the cache, and freed. They are packed only if they leave the *machine*: packing cost 20 to 26 ns a claim at both ends together, to save 5 of its 25 bytes (measured).
+- **To another,** they are hashed and copied to the link's log as one segment, with their runs joined, and freed. They are packed only if they leave the *machine*: packing cost 20 to 26 ns a claim at both ends together, to save 5 of its 25 bytes (measured).
 
 A batch holds these, beside today's futures and notes:
 
     segment = row | positions | start:2 | start hash:2 | end hash:2 | bytes, form | mentions | entries     row -1: the ids follow
     marks   = key:2 | count | count x (row | start:2 | start hash:2)
 
-A mark on a channel with nothing unsealed takes no block. It joins the link's list of marks with that key, and counts in the position and the hash as its entry would.
+A mark on a channel with nothing unsealed takes no block. It joins the list that ends the link's batch, or starts one, so the batch keeps each channel's order. It counts in the position and the hash as its entry would.
 The receiver applies it to the row, or queues it as an entry behind unserved words. An idle policy's period then took 149 and 165 ns, against 171 to 199 (measured).
 
 The receiver checks a segment as today, **by each channel's position and hash**, copies it into a block, and lets the batch go. That copy costs 1 ns (measured), and no queue holds a batch any more.
@@ -82,17 +82,18 @@ The sweep goes on to the next object. Frames stay on the heap: one suspension fo
 
 **Other shapes** are entries in the same blocks, served one at a time through `Protocol.dispatch`. `Selective` objects and `Idem.serve` take runs of one. Spools and overdrafts keep their logic, and hold blocks.
 
-**On demand.** An object is passed over if all its receivers are in its shard, all have unserved words from it, and it has no publisher or request that returns a future. It runs when one of them runs dry, when one of its own inboxes is half
-full, or when a commit finds that the shard has done nothing. Until then it counts as busy. So a period waits as strikes, which are a thirtieth of the bytes of its assessments (computed). This saves checkpoints more than it saves the collector.
+**On demand.** An object is passed over while all its receivers have unserved words from it. It must have some, all in its shard, and no publisher, task, child or reply to give. Its class must take under a quarter of the shard's time.
+It runs when a receiver runs dry, or one of its own inboxes is half full. It runs for as long as it can if an `Inquiry` reaches it, or a commit finds that the shard has done nothing. Until then its shard is idle, but counts as busy in the census. So a period waits as strikes, which are a thirtieth of the bytes of its assessments (computed). This saves checkpoints more than it saves the collector.
 
 **Credit** stays with each channel, with today's windows. A shared window would let one blocked object starve its neighbours.
 
-**The merge** keeps its tree, its bound and `KeySort`, which already get ties, calls to itself and checkpoints right. It reads rows in place of inboxes, and unpacks blocks straight into the round's rows.
+**The merge** keeps its tree, its bound and `KeySort`, which already get ties, calls to itself and checkpoints right. It reads rows in place of inboxes, and unpacks blocks straight into the round's rows; what is left of one becomes a raw block.
+It must follow a run across blocks, or every cut would cost a round.
 A round may take 32 requests a sender, or 32,768 if that is more. The sort took 1.1 to 1.6 ns (measured). Only the object's own core sorts: at 25 ns, `million`'s busiest book needs 13 s of 180 (computed).
 
 ## Tasks
 Consecutive tasks of one function share a *slab*: up to 512 of them, or 64 KiB, with one array of arguments and one of results. The program's future is a small handle with the slab and an index, and is never written again. It gets a `Cell` only
-if it is put in a message. The collector frees a slab with its last handle, and a checkpoint seals a slab's arguments as they lie. It rebuilds one that is mostly dead, as `SavedTasks` does. Waiting for one task runs its whole slab, so the cohort's other objects need not suspend.
+if it is put in a message. The collector frees a slab with its last handle, and a checkpoint seals a slab's arguments as they lie. It rebuilds one that is mostly dead, as `SavedTasks` does. A task that is awaited runs first, and then the rest of its slab for up to a slice, so the cohort's other objects need not suspend.
 Large or long tasks get a slab each, and a loan is a range of a slab.
 
 Blocks would be 8 ns faster. But a future may be read twice, so only a checkpoint's traversal could free them, and they held 1.4 GB more.

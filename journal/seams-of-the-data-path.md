@@ -4,6 +4,7 @@ These are the interfaces between the five tracks of [the plan](plan-for-speed.md
 Where there is one implementation, make it a final class once the old one has gone. All but `BlockPool` and `Families` belong to one shard, and are used only on its worker.
 
 A *slot* is an object's place in its shard, and a *row* is a channel's place in `SendTable` or `ReceiveTable`. A *block* is an address, and 0 is none.
+Each table writes and reads its own part of a checkpoint. Notes, such as credit, still leave through `Dispatch`.
 
 ## Implemented by Sending
 
@@ -42,6 +43,9 @@ public interface Sends {
     boolean awaitCredit(int row);
     void credit(int row, int fromShard, long limit);
     void halted(int row, long position);
+    /** Answers a receiver that doubts the channel, if it is level. */
+    void hear(int fromShard, CatchUp.Mark mark);
+    long imbalance();
 
     /** For a family: ends a stretch of sends. Returns false if a follower must wait, and then wakes it later. */
     boolean reachPoint(int slot);
@@ -133,6 +137,8 @@ public record BatchOrigin(int shard, int stamp, boolean repeated) {}
 public interface Families {
     int[] members(int shard); // Just that shard, if it has no copies.
     int lead(int shard);
+    /** Lists the members that were forked from this one since the checkpoint of that epoch. */
+    int[] forkedSince(int member, int epoch);
     /** Says whether that member sends to the receiver's family. */
     boolean isInShare(int member, int receiver);
     int[] speakers(int sender, int receiver); // One, or a lead and its standby.

@@ -34,7 +34,8 @@ The commit's invariant does not change: *every word is in its receiver's checkpo
 4. **The sender** never trims a batch that it made after its own latest committed checkpoint. Earlier ones go as today: at the commit, if the receiver covers them. The rest it has stored.
 5. **A restored receiver** is sent all from `covered`. Of batches before `taken` it applies only the futures and the wired channels' segments and marks, since it has had their notes. Repeats are dropped by position.
 
-Nothing is left out of an interim checkpoint, of a child's or a reply's channel, of a merge's sorted round, or of a channel that [two copies](copies-of-a-shard.md) send on.
+Nothing is left out of an interim checkpoint, of a child's or a reply's channel, of a merge's sorted round, or of a channel that [two copies](copies-of-a-shard.md) send on. There one copy's words could be
+left out after the other's were dropped as repeats, and the second would then resume beyond a gap.
 
 ## When a shard takes its checkpoint
 The plan gives each shard a *rank*: the greatest depth of its objects in the graph of requests, with each cycle taken as one object. Hubs that send and hubs that merge no longer share shards. A shard waits only for lower ranks, so no two wait for each other.
@@ -42,10 +43,11 @@ After the call it goes on running, and takes its checkpoint at the first of thes
 
 - The links from lower ranks that brought seven eighths of the last epoch's bytes have brought a stamp, and seven eighths of what came before those stamps has been served. A shard that has had under 64 KiB from them does not wait.
 - It has sent more to lower ranks since the call than waiting would spare. Those are replies, which it must store as batches in flight.
-- Its node has stopped objects for lack of memory, or the call is for an idle run.
+- The call is urgent, as it is for an idle run, and becomes when any node stops objects for lack of memory.
+- It is the home of a value that mentions another future. A shard that has taken its checkpoint refuses such a parcel from one that has not.
 - The call's deadline has passed, which is one interval between checkpoints, and at most 1.5 s.
 
-**This timing can cost bytes, but never safety:** shards already take their checkpoints at any times within an epoch. So it lands first, without the rule above.
+**This timing can cost bytes, but never safety:** shards already take their checkpoints at any times within an epoch. So it lands as a commit of its own, before rules 2 to 5.
 
 ## What a recovery replays
 
@@ -56,7 +58,7 @@ After the call it goes on running, and takes its checkpoint at the first of thes
 | both | The sender makes again what was left out. It starts at or before the receiver's position, so there is no gap. |
 | a task's shard | It runs the tasks again whose results it still needs, awaited ones first, and may lend them. |
 
-The price is that of a longer epoch: about 1 s more to replay upstream on `night`, where a policy has some 16 periods queued (computed for a run of 25 s), and logs that live as much longer.
+The price is that of a longer epoch: about 1 s more to replay upstream on `night`, where a policy has some 16 periods queued (computed for a run of 25 s), logs that live as much longer, and more epochs that a fault abandons.
 
 ## Why the promises hold
 - **Exactly once.** For a channel, let `S` be the sender's position in its checkpoint and `R` the receiver's. What is left out was made after `S`, so a word before `S` is stored just as it is today. A word after both is in
