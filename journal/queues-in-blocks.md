@@ -34,6 +34,8 @@ With 242,000 policies that use tasks, which is one node's quarter of a million, 
 | **blocks** | **on demand** | **slabs** | **56, 58** | **16, 16** |
 | blocks | on demand | blocks | 53, 51 | 11, 14 |
 
+A first trial in 4 GB gave the collector 75 for the first row, and 13 for the last.
+
 **Blocks halve the collector's cost, and don't remove it.** What is left in the last row is the model's garbage and the tasks' handles. We guessed that a young generation of 1 GiB would cure that. The collector then took 9 and 10, but the worker 62 and 59.
 The first row is far below the engine's 276, which also has
 checkpoints' arrays, frames and a crowded machine, so the engine's gain must be measured again. With `flood`'s objects the worker took 35, 38 and 34 ns, or 45, 46 and 50 with packed batches,
@@ -115,7 +117,7 @@ CPU ns for each request of the job. The prototype's column is measured on `flood
 | collector and JIT | 26 | | 6 | whole run, second on its nodes |
 | **all** | **181** | **35** | **70** | |
 
-That leaves no slack, so expect 80 at first. The case `task` allows 70 ns for a task of a few words, and 1 µs for one of 1.5 KB each way.
+`flood` takes four samples to the prototype's one, which is about 2 ns more. That leaves no slack, so expect 80 at first. The case `task` allows 70 ns for a task of a few words, and 1 µs for one of 1.5 KB each way.
 With its tasks, its garbage and sampling in vectors, `million-short` should take 130 to 170 ns (guessed).
 
 ## What replaces what
