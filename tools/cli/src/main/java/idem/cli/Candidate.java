@@ -5,6 +5,7 @@ import idem.cli.report.ProgressLine;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.Origin;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Build;
 import idem.verifier.program.CheckedProgram;
@@ -43,7 +44,7 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
         return new Provenance(
                 name,
                 Sha256.of(jar),
-                Sha256.ofAll(program.classes().values()),
+                Origin.codeSha256Of(program),
                 Runtime.version().toString(),
                 Build.describe(),
                 inputHashes.byName(),

@@ -8,6 +8,7 @@ import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.samples.Bases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +67,19 @@ class ScheduledRunsTest {
                 .singleElement()
                 .asString()
                 .containsSubsequence("1", "Q3", "finished", "tonight");
+    }
+
+    @Test
+    void aKeyTellsApartTwoProgramsThatUseTheSameClasses() throws Exception {
+        Path jar = folder.resolve("model.jar");
+        Path classes = Path.of(
+                Bases.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Jars.pack(classes, "idem/samples/Bases", jar);
+        idem(0, "submit", jar, "--program", Bases.Gross.class.getName(), "--key", "tonight");
+
+        Invocation other = idem(2, "submit", jar, "--program", Bases.Net.class.getName(), "--key", "tonight");
+
+        assertThat(other.err()).contains("another program");
     }
 
     @Test

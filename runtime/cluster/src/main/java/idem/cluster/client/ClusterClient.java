@@ -12,7 +12,6 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobClient.Transfer;
-import idem.cluster.store.Sha256;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
@@ -184,7 +183,7 @@ public final class ClusterClient implements AutoCloseable {
             Origin origin = new Origin(
                     name,
                     stored.get(0),
-                    Sha256.ofAll(program.classes().values()),
+                    Origin.codeSha256Of(program),
                     stored.get(1),
                     Runtime.version().toString(),
                     Build.describe(),

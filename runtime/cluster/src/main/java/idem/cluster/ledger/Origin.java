@@ -1,8 +1,11 @@
 package idem.cluster.ledger;
 
+import idem.cluster.store.Sha256;
 import idem.cluster.transport.Build;
 import idem.engine.ports.BlobRef;
+import idem.verifier.program.CheckedProgram;
 import idem.verifier.stored.Tag;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -45,6 +48,12 @@ public record Origin(
             String build,
             long submittedAtMillis) {
         this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, Booking.NONE);
+    }
+
+    /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
+    public static String codeSha256Of(CheckedProgram program) {
+        byte[] entry = program.originals().entryClass().getBytes(StandardCharsets.UTF_8);
+        return Sha256.ofAll(Stream.concat(Stream.of(entry), program.classes().values().stream()).toList());
     }
 
     /** Returns what the run is called: the name that it was given, or else its program's. */

@@ -1,0 +1,128 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.engine.ports.BlobRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Machines come and go while a run saves results, and afterwards. Each loss comes as early as the documents allow. */
+class ChurnTest {
+    private static final int STEPS = 10;
+
+    private Scene scene;
+    private World world;
+    private Random random;
+    private final List<String> story = new ArrayList<>();
+
+    static LongStream seeds() {
+        long first = Long.getLong("idem.firstSeed", 1);
+        return LongStream.range(first, first + Integer.getInteger("idem.seeds", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSettledClusterHasEverythingOnAMajorityOfItsVoters(long seed) {
+        random = new Random(seed * 0x9E3779B97F4A7C15L);
+        scene = new Scene(Periods.on(2, 150), 1 + (int) (seed % 8), seed);
+        world = scene.world;
+        for (int step = 0; step < STEPS; step++) {
+            awaitSettled();
+            change();
+        }
+        awaitSettled();
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).as("%s", story).hasSize(150);
+    }
+
+    private void change() {
+        List<Server> voters = world.dice.shuffled(scene.voters());
+        Server any = world.dice.shuffled(world.servers).getFirst();
+        int minority = (voters.size() - 1) / 2;
+        int choice = random.nextInt(7);
+        story.add(choice + " with " + voters.size() + " voters of " + world.servers.size());
+        switch (choice) {
+            case 0 -> {
+                for (int added = random.nextInt(3); added >= 0; added--) {
+                    world.boot(world.addServer());
+                }
+            }
+            case 1 -> {
+                List<Server> spares = scene.spares();
+                voters.stream().filter(server -> !isLastFounder(server, spares, voters)).limit(minority).forEach(this::destroy);
+                spares.stream().filter(server -> random.nextBoolean() && !isFounder(server)).forEach(this::destroy);
+            }
+            case 2 -> {
+                if (world.servers.size() > 1 && !isLastFounder(any, List.of(), voters)) {
+                    scene.remove(any);
+                    destroy(any);
+                }
+            }
+            case 3 -> voters.stream().limit(minority).forEach(server -> {
+                world.kill(server, false);
+                server.disk = world.newDisk();
+                world.boot(server);
+            });
+            case 4 -> {
+                world.pause(any, Scene.seconds(1 + random.nextInt(40)));
+                scene.pass(random.nextInt(45));
+            }
+            case 5 -> scene.pass(random.nextInt(40));
+            default -> {
+                world.kill(any, true);
+                scene.pass(random.nextInt(10));
+                world.boot(any);
+            }
+        }
+    }
+
+    /** The client finds the cluster through its founders, so the first of them stays. */
+    private boolean isLastFounder(Server server, List<Server> spares, List<Server> voters) {
+        return isFounder(server);
+    }
+
+    private boolean isFounder(Server server) {
+        return server == world.servers.getFirst();
+    }
+
+    private void awaitSettled() {
+        long deadlineNs = world.timeline.nowNs() + Scene.seconds(300);
+        for (ClusterStatus now = status(); !isSettled(now); now = status()) {
+            assertThat(world.timeline.nowNs()).as("settled after %s: %s", story, now).isLessThan(deadlineNs);
+            scene.pass(0.02);
+        }
+        List<Server> voters = scene.voters();
+        for (BlobRef blob : world.history.ledger().lastingBlobs()) {
+            long holders = voters.stream()
+                    .filter(voter -> world.servers.contains(voter) && voter.disk.hasLasting(blob.sha256()))
+                    .count();
+            assertThat(holders).as("of %d voters, after %s", voters.size(), story).isGreaterThan(voters.size() / 2);
+        }
+    }
+
+    private boolean isSettled(ClusterStatus status) {
+        return status.settled()
+                && status.live().size() == world.servers.size()
+                && status.live().stream()
+                        .allMatch(node -> node.who().folder().equals(world.serverAt(node.address()).disk.folder));
+    }
+
+    private ClusterStatus status() {
+        var status = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
+        scene.await("the status after " + story, 120, status::isDone);
+        return status.join().status();
+    }
+
+    private void destroy(Server server) {
+        world.kill(server, false);
+        world.servers.remove(server);
+    }
+}
