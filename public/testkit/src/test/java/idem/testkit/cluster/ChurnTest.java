@@ -57,11 +57,11 @@ class ChurnTest {
             }
             case 1 -> {
                 List<Server> spares = scene.spares();
-                voters.stream().filter(server -> !isLastFounder(server, spares, voters)).limit(minority).forEach(this::destroy);
+                voters.stream().filter(server -> !isFounder(server)).limit(minority).forEach(this::destroy);
                 spares.stream().filter(server -> random.nextBoolean() && !isFounder(server)).forEach(this::destroy);
             }
             case 2 -> {
-                if (world.servers.size() > 1 && !isLastFounder(any, List.of(), voters)) {
+                if (world.servers.size() > 1 && !isFounder(any)) {
                     scene.remove(any);
                     destroy(any);
                 }
@@ -85,10 +85,6 @@ class ChurnTest {
     }
 
     /** The client finds the cluster through its founders, so the first of them stays. */
-    private boolean isLastFounder(Server server, List<Server> spares, List<Server> voters) {
-        return isFounder(server);
-    }
-
     private boolean isFounder(Server server) {
         return server == world.servers.getFirst();
     }
@@ -96,8 +92,12 @@ class ChurnTest {
     private void awaitSettled() {
         long deadlineNs = world.timeline.nowNs() + Scene.seconds(300);
         for (ClusterStatus now = status(); !isSettled(now); now = status()) {
-            assertThat(world.timeline.nowNs()).as("settled after %s: %s", story, now).isLessThan(deadlineNs);
+            assertThat(world.timeline.nowNs()).as("settled after %s: %s %s %s", story, now.seated(), now.copies(), now.voters()).isLessThan(deadlineNs);
             scene.pass(0.02);
+            if (world.timeline.nowNs() > deadlineNs - Scene.seconds(280)) {
+                // A group with no spare keeps a dead seat until it is told that the machine is gone.
+                scene.voters().stream().filter(voter -> !world.servers.contains(voter)).forEach(scene::remove);
+            }
         }
         List<Server> voters = scene.voters();
         for (BlobRef blob : world.history.ledger().lastingBlobs()) {
