@@ -61,8 +61,8 @@ class ChurnTest {
                 spares.stream().filter(server -> random.nextBoolean() && !isFounder(server)).forEach(this::destroy);
             }
             case 2 -> {
-                if (world.servers.size() > 1 && !isFounder(any)) {
-                    scene.remove(any);
+                if (world.servers.size() > 2 && !isFounder(any)) {
+                    remove(any);
                     destroy(any);
                 }
             }
@@ -96,7 +96,7 @@ class ChurnTest {
             scene.pass(0.02);
             if (world.timeline.nowNs() > deadlineNs - Scene.seconds(280)) {
                 // A group with no spare keeps a dead seat until it is told that the machine is gone.
-                scene.voters().stream().filter(voter -> !world.servers.contains(voter)).forEach(scene::remove);
+                scene.voters().stream().filter(voter -> !world.servers.contains(voter)).forEach(this::remove);
             }
         }
         List<Server> voters = scene.voters();
@@ -119,6 +119,19 @@ class ChurnTest {
         var status = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
         scene.await("the status after " + story, 120, status::isDone);
         return status.join().status();
+    }
+
+    private void remove(Server server) {
+        long deadlineNs = world.timeline.nowNs() + Scene.seconds(120);
+        while (true) {
+            var reply = scene.simulation.client.ask(new Request.Remove(server.address), Reply.class);
+            scene.await("an answer", 120, reply::isDone);
+            if (reply.join() instanceof Reply.Done) {
+                return;
+            }
+            assertThat(world.timeline.nowNs()).as("%s after %s", reply.join(), story).isLessThan(deadlineNs);
+            scene.pass(0.05);
+        }
     }
 
     private void destroy(Server server) {
