@@ -35,7 +35,7 @@ While Raft changes seats, both lists count as voters. A majority of their union 
 We also weighed keeping all the non-voting copies on one standby and seating that one next, so that a new voter has everything already. That makes one more machine hold all the data, and helps for only one more replacement.
 
 ## What can be added
-- **Zones.** `Site.domain` becomes the zone where there are three or more, and the machine otherwise. Seats and copies are then spread alike, and a majority of the voters can't lie in one zone.
+- **Zones.** A site's failure domain becomes the zone where there are three or more, and the machine otherwise. Seats and copies are then spread alike, and a majority of the voters can't lie in one zone.
 - **Workers.** A flag on `Site` keeps them out of `spares` and out of every goal for lasting blobs. A checkpoint that must outlive all workers is one more rule.
 - **Surplus copies.** A holder is surplus if the target is met without it by copies that have just been read back.
 - **Terabytes** can't sit on five voters. The small list that names a large blob's chunks stays under this rule. The chunks go to *groups* of servers, each as large as the control group and spread over the same zones, under the same

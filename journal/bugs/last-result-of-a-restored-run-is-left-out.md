@@ -26,7 +26,7 @@ We weighed having every disk that returns late strand all that is unconfirmed. T
 
 The bytes stay on that disk, and `results --data` on its folder alone lists them until its node has joined.
 
-**Test.** `StrandedResultsTest`, of which three cases fail without the fix, and one shows that nothing is added in a single history. `itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks` is expected to fail.
+**The tests then** were `StrandedResultsTest`, of which three cases fail without the fix, and one shows that nothing is added in a single history. `itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks` was expected to fail.
 `FindingsTest.anEndRulesOutNoResultOfAnotherHistory` has the disks that know different leaders.
 Three more cases of `StrandedResultsTest` fail without the second fix, and one shows that a disk that returns late adds nothing in a single history.
 
@@ -35,4 +35,5 @@ After a restore, a result that was stored but never saved may be saved by the re
 The second fix makes data folders format 3. Each node syncs one small record for each leader, and one that lists its runs for each history that it leaves. One that left with unconfirmed results asks each voter once after it starts.
 
 **The last fix** replaced both of those. "No fix is possible" held only for that protocol: [holders now sync that a result is saved](../confirming-to-the-holders.md) before a client is told, so the two pasts leave different bytes.
-`StrandedResultsTest` stands for a saved result by that confirmation, where it used to plant only the label, and none of its cases is expected to fail. `DurabilityTest.noClientHearsOfAResultBeforeItsHoldersHaveSyncedThatItIsSaved` shows that real saves leave it.
+
+**Test.** `StrandedResultsTest` stands for a saved result by that confirmation, where it used to plant only the label, and none of its cases is expected to fail. `DurabilityTest.noClientHearsOfAResultBeforeItsHoldersHaveSyncedThatItIsSaved` shows that real saves leave it.

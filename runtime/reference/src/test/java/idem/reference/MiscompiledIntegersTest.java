@@ -110,6 +110,9 @@ class MiscompiledIntegersTest {
             forms.put("mask as an argument", (start, _) -> maskedBy(start, 0x7fff));
             forms.put("two masks", (start, _) -> maskedTwice(start));
             forms.put("shifts", (start, _) -> shifted(start));
+            forms.put("a shift and a rotation", (start, _) -> rotated(start));
+            forms.put("no bits flipped", (start, _) -> flipped(start, 0));
+            forms.put("by way of a double", (start, _) -> byWayOfADouble(start));
             forms.put("after an unsigned test", (start, _) -> afterAnUnsignedTest(start));
             forms.put("three shifts", (start, _) -> shiftedInSteps(start));
             forms.put("unsigned quotient", (start, _) -> divided(start));
@@ -215,6 +218,39 @@ class MiscompiledIntegersTest {
         private static int maskedAsLong(int start) {
             int sum = 0;
             for (int i = start & 0xffff, turns = 0; i > 0; i = (int) ((i - 1) & 0x7fffL)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int rotated(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = Integer.rotateRight((i - 1) << 17, 17)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int flipped(int start, int bits) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = bits ^ ((i - 1) & 0x7fff)) {
+                sum += i;
+                if (++turns == 20) {
+                    break;
+                }
+            }
+            return sum;
+        }
+
+        private static int byWayOfADouble(int start) {
+            int sum = 0;
+            for (int i = start & 0xffff, turns = 0; i > 0; i = (int) (double) ((i - 1) & 0x7fff)) {
                 sum += i;
                 if (++turns == 20) {
                     break;

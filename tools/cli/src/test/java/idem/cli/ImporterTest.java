@@ -79,6 +79,34 @@ class ImporterTest {
         }
     }
 
+    /** These marks are what a crash in an earlier build's takeover, or the loss of a file, may leave. The records are of the lowest format. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1.mirror",
+                "1 1.mirror 2",
+                "1 1.mirror 2.mirror",
+                "1 1.mirror 2 2.mirror",
+                "1.mirror 2 2.mirror",
+                "2 2.mirror 3",
+                "2.mirror 3 3.mirror"
+            })
+    void anyMarksThatAnEarlierBuildMayHaveLeftGiveTheSameImport(String marks) throws IOException {
+        int format = Integer.parseInt(marks.substring(0, 1));
+        OldCluster usual = OldCluster.unpack(format, folder.resolve("usual"));
+        OldCluster odd = OldCluster.unpack(format, folder.resolve("odd"));
+        Files.delete(odd.data(0).resolve("format-" + format));
+        Files.delete(odd.data(0).resolve("format-" + format + ".mirror"));
+        for (String mark : List.of(marks.split(" "))) {
+            Files.createFile(odd.data(0).resolve("format-" + mark));
+        }
+
+        usual.open(0);
+        odd.open(0);
+
+        assertThat(hashesIn(odd.data(0))).isEqualTo(hashesIn(usual.data(0)));
+    }
+
     @Test
     void aFolderIsLeftAsItIsIfAnyOfItCannotBeRead() throws IOException {
         OldCluster old = OldCluster.unpack(3, folder);

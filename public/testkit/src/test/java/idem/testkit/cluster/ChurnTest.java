@@ -22,9 +22,10 @@ class ChurnTest {
     private Random random;
     private final List<String> story = new ArrayList<>();
 
+    /** Set the properties {@code idem.firstSeed} and {@code idem.seeds} for a longer search. */
     static LongStream seeds() {
         long first = Long.getLong("idem.firstSeed", 1);
-        return LongStream.range(first, first + Integer.getInteger("idem.seeds", 4));
+        return LongStream.range(first, first + Integer.getInteger("idem.seeds", 8));
     }
 
     @ParameterizedTest
@@ -61,6 +62,7 @@ class ChurnTest {
                 spares.stream().filter(server -> random.nextBoolean() && !isFounder(server)).forEach(this::destroy);
             }
             case 2 -> {
+                // The simulator's own check of a save asks for two disks.
                 if (world.servers.size() > 2 && !isFounder(any)) {
                     remove(any);
                     destroy(any);

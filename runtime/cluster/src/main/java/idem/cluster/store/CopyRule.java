@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** One demand that a {@link ReplicationPolicy} makes of a blob's holders, which are named by their disks' numbers. */
@@ -20,11 +21,13 @@ public final class CopyRule {
     record Goal(Predicate<Site> kind, int domains, int reachable, String lack) {}
 
     private final Map<Integer, Site> sites;
+    private final Function<Site, String> domainOf;
     private final List<Goal> goals;
 
     /** The narrowest goals must come first, so that the disks which are chosen for them also serve the wider ones. */
-    CopyRule(Map<Integer, Site> sites, Goal... goals) {
+    CopyRule(Map<Integer, Site> sites, Function<Site, String> domainOf, Goal... goals) {
         this.sites = sites;
+        this.domainOf = domainOf;
         this.goals = List.of(goals);
     }
 
@@ -48,7 +51,7 @@ public final class CopyRule {
             Set<String> covered = domains(goal.kind, all);
             for (int i = 0; i < candidates.size() && covered.size() < goal.domains; i++) {
                 Site site = sites.get(candidates.get(i).id());
-                if (site != null && goal.kind.test(site) && covered.add(site.domain())) {
+                if (site != null && goal.kind.test(site) && covered.add(domainOf.apply(site))) {
                     all.add(site.disk().id());
                     added.add(site.disk());
                 }
@@ -76,7 +79,7 @@ public final class CopyRule {
         for (int holder : holders) {
             Site site = sites.get(holder);
             if (site != null && kind.test(site)) {
-                domains.add(site.domain());
+                domains.add(domainOf.apply(site));
             }
         }
         return domains;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +38,9 @@ public final class ReplicationPolicy {
             + " space, or drain a full voter, whose seat then passes to a spare node";
 
     private final Map<Integer, Site> sites = new LinkedHashMap<>();
-    private final int domains;
+    private final int machines;
+    /** Names a site's failure domain. Two copies in one count as one. */
+    private final Function<Site, String> domainOf;
     private final CopyRule quorum;
     private final CopyRule target;
     private final CopyRule drained;
@@ -55,7 +58,11 @@ public final class ReplicationPolicy {
      */
     public ReplicationPolicy(Collection<Site> known, int unknownVoters, int awaitedMachines) {
         known.forEach(site -> sites.put(site.disk().id(), site));
-        domains = domainsOf(_ -> true).size();
+        machines = machinesOf(sites.keySet()).size();
+        // A group that is all on one machine outlives the loss of a disk there, so its results must too.
+        boolean byDisk = machines == 1 && known.stream().filter(Site::voter).count() > 1;
+        domainOf = byDisk ? site -> String.valueOf(site.disk().id()) : Site::machine;
+        int domains = domainsOf(_ -> true).size();
         int copies = Math.clamp(domains + awaitedMachines, 1, LEAST_COPIES);
         int synced = copies / 2 + 1;
         Set<String> voting = domainsOf(Site::voter);
@@ -65,22 +72,22 @@ public final class ReplicationPolicy {
         Goal anyQuorum = goal(_ -> true, synced, ANY_LACK);
         Goal voterQuorum = goal(Site::voter, majority, VOTER_LACK);
 
-        quorum = new CopyRule(sites, voterQuorum, ofLive(Site::stays, synced, STAYING_LACK), anyQuorum);
+        quorum = rule(voterQuorum, ofLive(Site::stays, synced, STAYING_LACK), anyQuorum);
         Goal voterCopies = ofKnown(stayingVoter, majority + 1);
-        Goal outsideCopy = ofKnown(site -> site.stays() && !voting.contains(site.domain()), 1);
+        Goal outsideCopy = ofKnown(site -> site.stays() && !voting.contains(domainOf.apply(site)), 1);
         Goal anyCopies = ofKnown(_ -> true, copies);
-        target = new CopyRule(sites, voterCopies, voterQuorum, outsideCopy, ofKnown(Site::stays, copies), anyCopies);
+        target = rule(voterCopies, voterQuorum, outsideCopy, ofKnown(Site::stays, copies), anyCopies);
         mostCopies = Math.max(anyCopies.domains(), voterCopies.domains() + outsideCopy.domains());
 
         // A machine that is only down for now stays too.
         Goal survivors = goal(Site::stays, Math.clamp(domainsOf(Site::stays).size(), 1, 2), STAYING_LACK);
-        drained = new CopyRule(sites, ofLive(stayingVoter, majority, VOTER_LACK), survivors);
+        drained = rule(ofLive(stayingVoter, majority, VOTER_LACK), survivors);
         thin = survivors.reachable() < survivors.domains();
 
-        checkpointQuorum = new CopyRule(sites, anyQuorum);
-        checkpointTarget = new CopyRule(sites, anyCopies);
+        checkpointQuorum = rule(anyQuorum);
+        checkpointTarget = rule(anyCopies);
         Goal undrained = goal(Site::stays, copies, STAYING_LACK);
-        undrainedCheckpoint = undrained.reachable() < copies ? new CopyRule(sites) : new CopyRule(sites, undrained);
+        undrainedCheckpoint = undrained.reachable() < copies ? rule() : rule(undrained);
     }
 
     /**
@@ -116,18 +123,18 @@ public final class ReplicationPolicy {
      * one machine is kept up there, for as long as there is no other.
      */
     public Stream<Disk> spares(Collection<Integer> serving, int seats) {
-        Set<String> taken = domainsOf(serving);
-        boolean crowded = seats > 1 && domains == 1;
+        Set<String> taken = machinesOf(serving);
+        boolean crowded = seats > 1 && machines == 1;
         return sites.values().stream()
                 .filter(site -> site.live() && site.stays())
-                .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.domain()))
+                .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.machine()))
                 .map(Site::disk);
     }
 
     /** Says whether a seat's machine has one of the others, in a group that could do better than to be all on one. */
     public boolean isSurplusSeat(int disk, Collection<Integer> others) {
-        Set<String> taken = domainsOf(others);
-        return taken.size() > 1 && taken.containsAll(domainsOf(List.of(disk)));
+        Set<String> taken = machinesOf(others);
+        return taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk)));
     }
 
     /** Returns what must have synced a blob before its put completes. */
@@ -152,6 +159,10 @@ public final class ReplicationPolicy {
                 || !undrainedCheckpoint.isMetBy(holders);
     }
 
+    private CopyRule rule(Goal... goals) {
+        return new CopyRule(sites, domainOf, goals);
+    }
+
     private Goal goal(Predicate<Site> kind, int wanted, String lack) {
         return new Goal(kind, wanted, domainsOf(kind.and(Site::live)).size(), lack);
     }
@@ -165,13 +176,13 @@ public final class ReplicationPolicy {
     }
 
     private Set<String> domainsOf(Predicate<Site> kind) {
-        return sites.values().stream().filter(kind).map(Site::domain).collect(Collectors.toSet());
+        return sites.values().stream().filter(kind).map(domainOf).collect(Collectors.toSet());
     }
 
-    private Set<String> domainsOf(Collection<Integer> disks) {
+    private Set<String> machinesOf(Collection<Integer> disks) {
         return disks.stream()
                 .flatMap(disk -> Stream.ofNullable(sites.get(disk)))
-                .map(Site::domain)
+                .map(Site::machine)
                 .collect(Collectors.toSet());
     }
 }

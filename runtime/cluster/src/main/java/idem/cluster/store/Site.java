@@ -7,8 +7,8 @@ package idem.cluster.store;
  * @param voter whether its node has a seat in the control group
  */
 public record Site(Disk disk, boolean live, boolean draining, boolean voter) {
-    /** Names what fails together with it. Two copies in one failure domain count as one, and so do two seats. */
-    String domain() {
+    /** Names what fails together with it. Two seats on one machine count as one, and so as a rule do two copies. */
+    String machine() {
         return disk.machine();
     }
 

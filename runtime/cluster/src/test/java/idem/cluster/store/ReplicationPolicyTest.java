@@ -34,6 +34,19 @@ class ReplicationPolicyTest {
     }
 
     @Test
+    void aGroupOnOneMachineSavesOnAMajorityOfItsDisks() {
+        List<Disk> disks = IntStream.range(0, 3)
+                .mapToObj(id -> new Disk(id, new Address("host", 1 + id), "host"))
+                .toList();
+        var policy = new ReplicationPolicy(
+                disks.stream().map(disk -> new Site(disk, true, false, true)).toList(), 0, 0);
+
+        assertThat(subsets(3)).allMatch(some -> policy.quorum().isMetBy(some) == some.size() >= 2);
+        assertThat(policy.target(LASTING).additions(List.of(), disks)).isEqualTo(disks);
+        assertThat(policy.spares(List.of(0, 1), 3)).containsExactly(disks.getLast());
+    }
+
+    @Test
     void anyOneVoterCanBeReplacedByAnEmptyOneWithoutAnyCopying() {
         List<Integer> holders = placed(policy(12, FIVE, Set.of(), Set.of()), 12);
         assertThat(holders).containsExactlyInAnyOrder(11, 4, 3, 2, 1);

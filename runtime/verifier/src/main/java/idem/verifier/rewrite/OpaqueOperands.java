@@ -13,6 +13,7 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Hides patterns of integer arithmetic that C2, the optimizing compiler of Java 25, gets wrong, and for which it has no
@@ -38,8 +39,9 @@ final class OpaqueOperands {
     private static final Set<String> NUMBER_CLASSES =
             Set.of("java/lang/Integer", "java/lang/Long", "java/lang/Number", "java/lang/Math", "java/lang/StrictMath");
 
+    /** C2 can undo none of these, as it can a cast of an int to a double and back. */
     private static final Set<Integer> FINAL_USES =
-            Set.of(Opcodes.I2B, Opcodes.IXOR, Opcodes.LXOR, Opcodes.I2F, Opcodes.I2D, Opcodes.L2F, Opcodes.L2D);
+            Set.of(Opcodes.I2B, Opcodes.I2F, Opcodes.L2F, Opcodes.L2D);
 
     private final InsnList code;
 
@@ -164,6 +166,15 @@ final class OpaqueOperands {
                     addZero(call.desc.endsWith(")J"), call.getNext());
                 }
             }
+            // A rotation of a value whose low bits are zero is an unsigned shift.
+            case "rotateLeft", "rotateRight" -> {
+                boolean isLong = call.desc.endsWith(")J");
+                Number distance = literal(call.getPrevious());
+                int sign = call.name.equals("rotateLeft") ? -1 : 1;
+                if (!isUsedUp(call) && (distance == null || leavesACounter(isLong, sign * distance.intValue()))) {
+                    addZero(isLong, call.getNext());
+                }
+            }
             case "divideUnsigned", "shortValue" -> addZero(call.desc.endsWith(")J"), call.getNext());
             default -> {}
         }
@@ -181,14 +192,18 @@ final class OpaqueOperands {
         return switch (opcode) {
             case Opcodes.IAND, Opcodes.LAND -> (right.intValue() & 0xffff) == COUNTER_MASK;
             case Opcodes.IREM, Opcodes.LREM -> Math.abs(right.longValue()) == COUNTER_MASK + 1;
-            // C2 joins unsigned shifts, so any that leaves enough bits may be a part of the one back.
-            case Opcodes.IUSHR -> Integer.compareUnsigned(-1 >>> right.intValue(), COUNTER_MASK) >= 0;
-            case Opcodes.LUSHR -> Long.compareUnsigned(-1L >>> right.intValue(), COUNTER_MASK) >= 0;
+            case Opcodes.IUSHR, Opcodes.LUSHR -> leavesACounter(opcode == Opcodes.LUSHR, right.intValue());
             default -> Set.of(Byte.SIZE, Short.SIZE).contains(right.intValue() & (Integer.SIZE - 1));
         };
     }
 
-    /** An index, or a value that is at once tested, mixed with another, made real or cut shorter, does not become the counter. */
+    /** C2 joins unsigned shifts, so any that leaves enough bits may be a part of the one back. */
+    private static boolean leavesACounter(boolean isLong, int distance) {
+        long kept = isLong ? -1L >>> distance : Integer.toUnsignedLong(-1 >>> distance);
+        return Long.compareUnsigned(kept, COUNTER_MASK) >= 0;
+    }
+
+    /** An index, or a value that is at once tested, mixed with itself, rounded or cut shorter, does not become the counter. */
     private static boolean isUsedUp(AbstractInsnNode operation) {
         AbstractInsnNode next = operation.getNext();
         if (literal(next) instanceof Integer mask && next.getNext().getOpcode() == Opcodes.IAND) {
@@ -196,8 +211,21 @@ final class OpaqueOperands {
         }
         int opcode = next.getOpcode();
         return FINAL_USES.contains(opcode)
+                || ((opcode == Opcodes.IXOR || opcode == Opcodes.LXOR) && isMixedWithItsOperand(operation))
                 || (opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
                 || (opcode >= Opcodes.IFEQ && opcode <= Opcodes.IFLE);
+    }
+
+    /** As in a hash's {@code x ^ x >>> 16}. Any other partner of an exclusive or may turn out to be zero. */
+    private static boolean isMixedWithItsOperand(AbstractInsnNode operation) {
+        AbstractInsnNode distance = operation.getPrevious();
+        return (operation.getOpcode() == Opcodes.IUSHR || operation.getOpcode() == Opcodes.LUSHR)
+                && literal(distance) != null
+                && distance.getPrevious() instanceof VarInsnNode operand
+                && operand.getPrevious() instanceof VarInsnNode partner
+                && (operand.getOpcode() == Opcodes.ILOAD || operand.getOpcode() == Opcodes.LLOAD)
+                && partner.getOpcode() == operand.getOpcode()
+                && partner.var == operand.var;
     }
 
     private static @Nullable Number literal(@Nullable AbstractInsnNode instruction) {
