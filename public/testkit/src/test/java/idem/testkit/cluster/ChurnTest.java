@@ -58,8 +58,13 @@ class ChurnTest {
             }
             case 1 -> {
                 List<Server> spares = scene.spares();
-                voters.stream().filter(server -> !isFounder(server)).limit(minority).forEach(this::destroy);
-                spares.stream().filter(server -> random.nextBoolean() && !isFounder(server)).forEach(this::destroy);
+                voters.stream()
+                        .filter(server -> !isFounder(server))
+                        .limit(minority)
+                        .forEach(this::destroy);
+                spares.stream()
+                        .filter(server -> random.nextBoolean() && !isFounder(server))
+                        .forEach(this::destroy);
             }
             case 2 -> {
                 // The simulator's own check of a save asks for two disks.
@@ -68,11 +73,12 @@ class ChurnTest {
                     destroy(any);
                 }
             }
-            case 3 -> voters.stream().limit(minority).forEach(server -> {
-                world.kill(server, false);
-                server.disk = world.newDisk();
-                world.boot(server);
-            });
+            case 3 ->
+                voters.stream().limit(minority).forEach(server -> {
+                    world.kill(server, false);
+                    server.disk = world.newDisk();
+                    world.boot(server);
+                });
             case 4 -> {
                 world.pause(any, Scene.seconds(1 + random.nextInt(40)));
                 scene.pass(random.nextInt(45));
@@ -94,11 +100,15 @@ class ChurnTest {
     private void awaitSettled() {
         long deadlineNs = world.timeline.nowNs() + Scene.seconds(300);
         for (ClusterStatus now = status(); !isSettled(now); now = status()) {
-            assertThat(world.timeline.nowNs()).as("settled after %s: %s %s %s", story, now.seated(), now.copies(), now.voters()).isLessThan(deadlineNs);
+            assertThat(world.timeline.nowNs())
+                    .as("settled after %s: %s %s %s", story, now.seated(), now.copies(), now.voters())
+                    .isLessThan(deadlineNs);
             scene.pass(0.02);
             if (world.timeline.nowNs() > deadlineNs - Scene.seconds(280)) {
                 // A group with no spare keeps a dead seat until it is told that the machine is gone.
-                scene.voters().stream().filter(voter -> !world.servers.contains(voter)).forEach(this::remove);
+                scene.voters().stream()
+                        .filter(voter -> !world.servers.contains(voter))
+                        .forEach(this::remove);
             }
         }
         List<Server> voters = scene.voters();
@@ -106,7 +116,9 @@ class ChurnTest {
             long holders = voters.stream()
                     .filter(voter -> world.servers.contains(voter) && voter.disk.hasLasting(blob.sha256()))
                     .count();
-            assertThat(holders).as("of %d voters, after %s", voters.size(), story).isGreaterThan(voters.size() / 2);
+            assertThat(holders)
+                    .as("of %d voters, after %s", voters.size(), story)
+                    .isGreaterThan(voters.size() / 2);
         }
     }
 
@@ -131,7 +143,9 @@ class ChurnTest {
             if (reply.join() instanceof Reply.Done) {
                 return;
             }
-            assertThat(world.timeline.nowNs()).as("%s after %s", reply.join(), story).isLessThan(deadlineNs);
+            assertThat(world.timeline.nowNs())
+                    .as("%s after %s", reply.join(), story)
+                    .isLessThan(deadlineNs);
             scene.pass(0.05);
         }
     }

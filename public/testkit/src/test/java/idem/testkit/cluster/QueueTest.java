@@ -104,7 +104,7 @@ class QueueTest {
         scene.await("the recovery", 30, () -> run(2).state().recoveries() > 0);
         scene.pass(1);
 
-        world.servers.stream().filter(server -> server != away).forEach(server -> server.node.runOutOfMemory(2));
+        fillUntilQueued(2);
         scene.pass(5);
 
         assertThat(run(2).isRunning()).as(run(2).state().error()).isTrue();
@@ -161,7 +161,9 @@ class QueueTest {
 
     private void fillUntilQueued(long stopped) {
         for (int fillings = 0; fillings < 4 && !run(2).isQueued(); fillings++) {
-            world.servers.forEach(server -> server.node.runOutOfMemory(stopped));
+            world.servers.stream()
+                    .filter(server -> server.node != null)
+                    .forEach(server -> server.node.runOutOfMemory(stopped));
             scene.pass(0.5);
         }
         assertThat(run(2).isQueued()).isTrue();

@@ -53,7 +53,8 @@ public record Origin(
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
     public static String codeSha256Of(CheckedProgram program) {
         byte[] entry = program.originals().entryClass().getBytes(StandardCharsets.UTF_8);
-        return Sha256.ofAll(Stream.concat(Stream.of(entry), program.classes().values().stream()).toList());
+        return Sha256.ofAll(Stream.concat(Stream.of(entry), program.classes().values().stream())
+                .toList());
     }
 
     /** Returns what the run is called: the name that it was given, or else its program's. */

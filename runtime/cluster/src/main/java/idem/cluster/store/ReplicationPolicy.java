@@ -41,6 +41,7 @@ public final class ReplicationPolicy {
     private final int machines;
     /** Names a site's failure domain. Two copies in one count as one. */
     private final Function<Site, String> domainOf;
+
     private final CopyRule quorum;
     private final CopyRule target;
     private final CopyRule drained;

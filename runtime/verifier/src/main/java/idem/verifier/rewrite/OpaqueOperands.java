@@ -40,8 +40,7 @@ final class OpaqueOperands {
             Set.of("java/lang/Integer", "java/lang/Long", "java/lang/Number", "java/lang/Math", "java/lang/StrictMath");
 
     /** C2 can undo none of these, as it can a cast of an int to a double and back. */
-    private static final Set<Integer> FINAL_USES =
-            Set.of(Opcodes.I2B, Opcodes.I2F, Opcodes.L2F, Opcodes.L2D);
+    private static final Set<Integer> FINAL_USES = Set.of(Opcodes.I2B, Opcodes.I2F, Opcodes.L2F, Opcodes.L2D);
 
     private final InsnList code;
 
