@@ -236,6 +236,7 @@ public final class ClusterSimulation {
             case Entry.Suspect _ -> "verdicts";
             case Entry.Revive _ -> "revivals";
             case Entry.Move _ -> "repairs";
+            case Entry.Trim _ -> "trims";
             case Entry.Advance(long _, RunCommand.Reassign reassign) ->
                 "reassignments: "
                         + reassign.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');

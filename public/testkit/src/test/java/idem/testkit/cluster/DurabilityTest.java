@@ -67,6 +67,35 @@ class DurabilityTest {
                 .allMatch(result -> scene.world.copiesOf(result.blob().sha256()) > 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void copiesThatWereMadeForAbsentNodesGoAgainAndNoResultIsEverShortOfAny(long seed) {
+        var scene = new Scene(Periods.on(2, 20), 9, seed);
+        scene.finish();
+        World world = scene.world;
+        for (int fault = 0; fault < 8; fault++) {
+            world.pause(fault % 3 == 0 ? world.leader() : world.dice.pick(world.servers), seconds(5));
+            scene.simulation.holdsWithin(world.dice.upTo(seconds(40)), () -> {
+                assertThat(scene.simulation.client.results)
+                        .allMatch(result -> world.copiesOf(result.blob().sha256()) >= 5);
+                return false;
+            });
+        }
+
+        scene.pass(6);
+        scene.await(
+                "the trimming",
+                120,
+                () -> blobs(scene).stream()
+                        .allMatch(blob -> world.copiesOf(blob.sha256()) == 5
+                                && blob.holders().size() == 5
+                                && scene.voters().stream()
+                                                .filter(voter -> voter.disk.hasLasting(blob.sha256()))
+                                                .count()
+                                        == 4));
+        assertThat(world.coverage.of("trims")).isPositive();
+    }
+
     @Test
     void everyResultOutlivesAllTheVoters() {
         var scene = new Scene(Periods.on(2, 20), 12, 1);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ public final class Leadership implements Catalogue {
     private final Health health;
     private final Registrar registrar;
     private final Custody custody;
+    private final CurrentPolicy policy;
     private final CopyCensus census;
     private final Confirmations confirmations;
     private final Coordinators coordinators;
@@ -73,7 +75,7 @@ public final class Leadership implements Catalogue {
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
-        var policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy);
         this.confirmations = new Confirmations(term, holders, policy);
         this.seats = new SeatKeeper(term, policy, disk, mark, calls, clock);
@@ -195,6 +197,16 @@ public final class Leadership implements Catalogue {
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
         return term.commit(new Entry.Move(sha256, holders));
+    }
+
+    @Override
+    public CompletableFuture<?> recordTrim(int disk, Map<String, List<Integer>> keptByHash) {
+        return CompletableFuture.completedFuture(keptByHash)
+                .thenComposeAsync(
+                        _ -> keptByHash.values().stream().distinct().allMatch(policy.get()::areEnough)
+                                ? term.commit(new Entry.Trim(disk, new TreeSet<>(keptByHash.keySet())))
+                                : CompletableFuture.failedFuture(new IllegalStateException("the nodes have changed")),
+                        term.loop());
     }
 
     @Override

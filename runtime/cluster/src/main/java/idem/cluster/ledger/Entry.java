@@ -6,6 +6,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.Set;
 
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
@@ -39,6 +40,10 @@ public sealed interface Entry {
 
     @Tag(7)
     record Move(@Tag(1) String sha256, @Tag(2) List<Integer> holders) implements Entry {}
+
+    /** Takes a disk off the record of some blobs, since it is about to drop its surplus copies of them. */
+    @Tag(21)
+    record Trim(@Tag(1) int disk, @Tag(2) Set<String> hashes) implements Entry {}
 
     /** Gives no later run a number up to this one. */
     @Tag(12)

@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /**
  * The control group's whole state.
@@ -54,6 +58,7 @@ public record Ledger(
             case Entry.Submit submit -> submit(submit);
             case Entry.Advance advance -> advance(advance);
             case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move), pieces);
+            case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
@@ -104,10 +109,7 @@ public record Ledger(
     private Stream<BlobRef> namedBlobs() {
         Stream<BlobRef> results =
                 runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
-        Stream<BlobRef> others = runs.stream()
-                .flatMap(run -> Stream.concat(
-                        run.state().lastingBlobs().stream(), run.origin().blobs()));
-        return Stream.concat(results, others);
+        return Stream.concat(results, runs.stream().flatMap(RunRecord::blobs));
     }
 
     private Ledger with(Roster nextRoster) {
@@ -200,8 +202,29 @@ public record Ledger(
     }
 
     private Map<String, List<Integer>> move(Entry.Move move) {
-        Map<String, List<Integer>> next = new HashMap<>(moved);
-        next.put(move.sha256(), move.holders());
-        return next;
+        return sharedMoves().plus(move.sha256(), move.holders());
+    }
+
+    /** Versions of the ledger share this map, so a change to it takes logarithmic time. */
+    private PMap<String, List<Integer>> sharedMoves() {
+        return moved instanceof PMap<String, List<Integer>> shared ? shared : HashTreePMap.from(moved);
+    }
+
+    /** The plan and the packs of a running run keep their references, which its hosts have. Repair finds out what those lack. */
+    private Ledger trim(Entry.Trim trim) {
+        UnaryOperator<List<Integer>> without =
+                holders -> holders.stream().filter(disk -> disk != trim.disk()).toList();
+        Predicate<BlobRef> isTrimmed = blob -> trim.hashes().contains(blob.sha256());
+        UnaryOperator<BlobRef> change = blob ->
+                isTrimmed.test(blob) ? new BlobRef(blob.sha256(), blob.size(), without.apply(blob.holders())) : blob;
+        List<RunRecord> nextRuns = runs.stream()
+                .map(run -> run.blobs().anyMatch(isTrimmed) ? run.withSavedBlobs(change) : run)
+                .toList();
+        PMap<String, List<Integer>> nextMoved = sharedMoves();
+        for (String sha256 : trim.hashes()) {
+            List<Integer> holders = moved.get(sha256);
+            nextMoved = holders == null ? nextMoved : nextMoved.plus(sha256, without.apply(holders));
+        }
+        return new Ledger(version + 1, era, lastRun, roster, nextRuns, nextMoved, pieces);
     }
 }

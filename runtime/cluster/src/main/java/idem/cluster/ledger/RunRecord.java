@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,22 @@ public record RunRecord(
                 isRunning() || cutShort ? null : stop,
                 doubtful.getOrDefault(false, List.of()),
                 doubtful.getOrDefault(true, List.of()));
+    }
+
+    /** Lists the lasting blobs that it names. */
+    Stream<BlobRef> blobs() {
+        return Stream.concat(state.lastingBlobs().stream(), origin.blobs());
+    }
+
+    RunRecord withSavedBlobs(UnaryOperator<BlobRef> change) {
+        return new RunRecord(
+                id,
+                identity,
+                origin.withBlobs(change),
+                state.withSavedBlobs(change),
+                cutShort,
+                unconfirmed,
+                recomputing);
     }
 
     RunRecord with(RunState next) {

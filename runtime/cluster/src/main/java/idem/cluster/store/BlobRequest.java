@@ -54,4 +54,7 @@ public sealed interface BlobRequest {
 
     /** Deletes runs' checkpoints, and lasting copies that have not been written again since they were surveyed. */
     record Collect(List<Long> endedRuns, List<LastingCopy> orphans) implements BlobRequest {}
+
+    /** Deletes copies of which other disks have enough, unless they have been written or held since they were surveyed. */
+    record Trim(List<LastingCopy> surplus) implements BlobRequest {}
 }

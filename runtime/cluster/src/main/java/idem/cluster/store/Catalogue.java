@@ -35,6 +35,14 @@ public interface Catalogue {
     /** Commits a blob's new holders, which {@link #wanted} and {@link DiskDirectory#holdersOf} then report. */
     CompletableFuture<?> recordHolders(String sha256, List<Integer> holders);
 
+    /**
+     * Commits that a disk no longer holds some blobs, or fails if any of them would then miss the policy's target. The leader
+     * judges that, since it is the first to know of a drain or a new voter.
+     *
+     * @param keptByHash the other holders, which have just read their copies back
+     */
+    CompletableFuture<?> recordTrim(int disk, Map<String, List<Integer>> keptByHash);
+
     /** Hears the hashes of a disk's lasting copies, sound or not, as it has listed them since {@code begunNs}. */
     void surveyed(int disk, long begunNs, Set<String> held);
 

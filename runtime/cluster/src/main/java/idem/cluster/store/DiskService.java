@@ -117,6 +117,12 @@ final class DiskService implements RequestHandler {
                 change(() -> timed(0, () -> names.confirm(run, identity, results)));
             case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
+            case BlobRequest.Trim(List<LastingCopy> surplus) ->
+                change(() -> {
+                    for (LastingCopy copy : surplus) {
+                        volume.dropUnlessRewritten(copy);
+                    }
+                });
         };
     }
 

@@ -27,8 +27,8 @@ import java.util.stream.Stream;
  * survey saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
  * deposed or paused in between.
  *
- * <p>No sound copy of a wanted blob is ever deleted. So one that only stands in for a holder that is away, and will be surplus
- * when that is back, is not given the last of a disk's room.
+ * <p>A copy that only stands in for a holder that is away is not given the last of a disk's room. When that is back, the {@link
+ * Trimmer} drops one of the two.
  */
 public final class Repairer implements AutoCloseable {
     private static final Shelf LASTING = new Shelf.Lasting();
@@ -45,6 +45,9 @@ public final class Repairer implements AutoCloseable {
     /** Stand-ins leave a quarter of a disk's room for blobs free, however large it is and whatever else it is used for. */
     private static final int HELD_PER_FREE_BYTE = 3;
 
+    /** A surplus copy stays until nobody has written it, or asked for it, for this long. */
+    private static final Duration SURPLUS_AGE = Duration.ofSeconds(30);
+
     private final Disks disks;
     private final Catalogue catalogue;
     private final Duration orphanAge;
@@ -54,6 +57,7 @@ public final class Repairer implements AutoCloseable {
 
     private final DistinctLog log = new DistinctLog();
     private final Surveys surveys;
+    private final Trimmer trimmer;
     /** For each blob, the holders that a survey found without it. */
     private final Map<String, Set<Integer>> lacking = new HashMap<>();
 
@@ -91,6 +95,7 @@ public final class Repairer implements AutoCloseable {
         this.orphanAge = orphanAge;
         life = new Operation<>(loop);
         surveys = new Surveys(disks, life);
+        trimmer = new Trimmer(disks, catalogue, Collections.min(List.of(SURPLUS_AGE, orphanAge)));
         life.after(ROUND, this::round);
     }
 
@@ -123,6 +128,9 @@ public final class Repairer implements AutoCloseable {
         for (Surveys.Survey survey : surveyed) {
             note(survey, blobs);
             survey.pages().forEach(page -> collect(survey.disk(), page, blobs.keySet(), wanted));
+        }
+        if (!wanted.disposal().halted()) {
+            surveyed.forEach(survey -> trimmer.trim(survey, blobs, this::sound));
         }
         wantedBefore = blobs;
         bytesByDisk.clear();

@@ -96,6 +96,11 @@ public final class ReplicationPolicy {
         return drained;
     }
 
+    /** Says whether some holders are all the copies that a lasting blob should have, and all live. Any other is then surplus. */
+    public boolean areEnough(Collection<Integer> holders) {
+        return holders.stream().allMatch(this::isLive) && target.isMetBy(holders);
+    }
+
     /** Says whether so few of the machines that stay are up that new results may rest on those that leave. */
     public boolean isThin() {
         return thin;
@@ -138,6 +143,15 @@ public final class ReplicationPolicy {
     /** Returns the copies that a put aims for, and that repair keeps of a lasting blob. */
     CopyRule target(Shelf shelf) {
         return shelf instanceof Shelf.Checkpoint ? checkpointTarget : target;
+    }
+
+    /** Picks the holders to keep. The latest come first, so a disk that was away, and may be again, gives way to its stand-in. */
+    List<Integer> toKeep(List<Integer> soundHolders) {
+        List<Disk> latestFirst = soundHolders.reversed().stream()
+                .flatMap(disk -> Stream.ofNullable(sites.get(disk)))
+                .map(Site::disk)
+                .toList();
+        return target.additions(List.of(), latestFirst).stream().map(Disk::id).toList();
     }
 
     /** Returns how many copies of a lasting blob are made when all goes well. */

@@ -3,12 +3,12 @@ package idem.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import idem.bugs.OpenBug;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Era;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -18,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,6 @@ class LedgerTest {
     private static final Address HERE = Address.loopback(1000);
 
     @Test
-    @OpenBug(name = "repair-slows-with-the-results", symptom = "bytes to record one copy")
     void aCopyCostsLittleToRecordHoweverManyCameBefore() {
         Map<String, List<Integer>> moved =
                 IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(String::valueOf, List::of));
@@ -41,6 +41,23 @@ class LedgerTest {
                 .as("bytes to record one copy")
                 .isLessThan(100_000);
         assertThat(next.moved()).containsKey("second");
+    }
+
+    @Test
+    void aHolderThatIsTrimmedLeavesEveryRecordOfThatBlobAndNoOther() {
+        List<SavedResult> results = List.of(
+                new SavedResult("one", new BlobRef("aa", 1, List.of(0, 1))),
+                new SavedResult("other", new BlobRef("bb", 1, List.of(0, 1))));
+        RunState stopped = RunState.stopped(Phase.CANCELLED, results, null, "");
+
+        Ledger ledger = Ledger.EMPTY
+                .apply(new Entry.Submit("first", Origin.UNKNOWN, stopped))
+                .apply(new Entry.Submit("second", Origin.UNKNOWN, stopped))
+                .apply(new Entry.Move("aa", List.of(0, 1, 2)))
+                .apply(new Entry.Trim(0, Set.of("aa")));
+
+        assertThat(ledger.holdersOf("aa")).containsExactly(1, 2);
+        assertThat(ledger.holdersOf("bb")).containsExactly(0, 1);
     }
 
     @Test

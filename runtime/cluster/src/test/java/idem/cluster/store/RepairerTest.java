@@ -4,7 +4,6 @@ import static idem.cluster.store.Shelves.bytes;
 import static idem.cluster.store.Shelves.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -204,19 +203,71 @@ class RepairerTest {
     }
 
     @Test
-    @OpenBug(name = "surplus-copies-are-never-dropped", symptom = "the disks with a copy")
     void aFourthCopyGoesOnceTheHolderThatWasAwayIsBack() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(4))) {
             BlobRef result = resultsOfWhichDiskZeroIsAway(shelves, 1).getFirst();
             try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
                 eventually(() -> shelves.named.get(result.sha256()).holders().contains(3));
                 shelves.suspected.clear();
-                Thread.sleep(2_000);
-                assertThat(shelves.disksWith(result))
-                        .as("the disks with a copy")
-                        .hasSize(3);
+                eventually(() -> shelves.disksWith(result).size() == 3);
+                assertThat(shelves.named.get(result.sha256()).holders())
+                        .containsExactlyInAnyOrderElementsOf(shelves.disksWith(result));
             }
         }
+    }
+
+    @Test
+    void noCopyGoesWhileOneThatIsToStayCanNotBeReadBack() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(4))) {
+            BlobRef result = onEveryDisk(shelves, List.of(0, 1, 2, 3));
+            shelves.serveOnly(3, new byte[0]);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
+                BlobRef later = laterOrphan(shelves);
+                eventually(() -> shelves.disksWith(later).isEmpty());
+
+                assertThat(shelves.trims).hasValue(0);
+                assertThat(shelves.disksWith(result)).hasSize(4);
+            }
+        }
+    }
+
+    /** The first leader is paused just before its last step, and the second chooses another copy. */
+    @Test
+    void twoLeadersNeverDropTheCopiesThatEachOtherCountsOn() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(4))) {
+            BlobRef result = onEveryDisk(shelves, List.of(0, 1, 2, 3));
+            var paused = new CompletableFuture<>();
+            shelves.commits = paused;
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
+                eventually(() -> shelves.trims.get() == 1);
+            }
+            shelves.commits = CompletableFuture.completedFuture(null);
+            shelves.named.put(result.sha256(), new BlobRef(result.sha256(), result.size(), List.of(3, 2, 1, 0)));
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
+                eventually(() -> shelves.disksWith(result).equals(List.of(0, 1, 2)));
+            }
+
+            paused.complete(null);
+            Thread.sleep(500);
+            assertThat(shelves.disksWith(result)).containsExactly(0, 1, 2);
+        }
+    }
+
+    /** Names a result that each of four disks has, with its holders in some order. */
+    private static BlobRef onEveryDisk(Shelves shelves, List<Integer> holders) throws Exception {
+        shelves.store(0).forRun(1).putLasting(bytes(700)).get();
+        BlobRef result = shelves.store(1).forRun(1).putLasting(bytes(700)).get();
+        eventually(() -> shelves.disksWith(result).size() == 4);
+        // The uploads that trail their quorums would change the copies' stamps.
+        Thread.sleep(500);
+        shelves.named.put(result.sha256(), new BlobRef(result.sha256(), result.size(), holders));
+        return result;
+    }
+
+    /** Stores an orphan, whose collection shows that the disks have been surveyed again. */
+    private static BlobRef laterOrphan(Shelves shelves) throws Exception {
+        Thread.sleep(1_000);
+        return shelves.store(0).forRun(1).putLasting(bytes(701)).get();
     }
 
     /** Names results that are on disks 0, 1 and 2. */

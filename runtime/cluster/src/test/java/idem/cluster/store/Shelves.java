@@ -35,11 +35,12 @@ import java.util.stream.Stream;
 /** Real stores on real sockets and folders, with the control group's view of them set by the test. */
 final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
-    final Set<Integer> voters = ConcurrentHashMap.newKeySet();
+
     final Set<Integer> draining = ConcurrentHashMap.newKeySet();
     /** New holders are recorded once this is done. */
     volatile CompletableFuture<?> commits = CompletableFuture.completedFuture(null);
 
+    final AtomicInteger trims = new AtomicInteger();
     final Set<Integer> retired = ConcurrentHashMap.newKeySet();
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
@@ -224,8 +225,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     @Override
     public ReplicationPolicy policy() {
         List<Site> sites = known().stream()
-                .map(disk -> new Site(
-                        disk, !suspected.contains(disk.id()), isDraining(disk.id()), voters.contains(disk.id())))
+                .map(disk -> new Site(disk, !suspected.contains(disk.id()), isDraining(disk.id()), false))
                 .toList();
         return new ReplicationPolicy(sites, 0, 0);
     }
@@ -257,6 +257,19 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
         return commits.thenRun(
                 () -> named.computeIfPresent(sha256, (_, blob) -> new BlobRef(sha256, blob.size(), holders)));
+    }
+
+    @Override
+    public CompletableFuture<?> recordTrim(int disk, Map<String, List<Integer>> keptByHash) {
+        trims.incrementAndGet();
+        return commits.thenRun(() -> keptByHash
+                .keySet()
+                .forEach(sha256 -> named.computeIfPresent(
+                        sha256,
+                        (_, blob) -> new BlobRef(
+                                sha256,
+                                blob.size(),
+                                blob.holders().stream().filter(id -> id != disk).toList()))));
     }
 
     @Override

@@ -20,6 +20,11 @@ final class SavedNames {
 
     private final Map<Long, List<String>> patternsByObject = new HashMap<>();
 
+    private final Map<Long, Tally> talliesByObject = new HashMap<>();
+
+    /** So many of the first saved results were one object's. */
+    private record Tally(long own, int among) {}
+
     /** Takes the patterns that have come, and says whether all are known that these results need. */
     boolean learn(Map<String, Ordinal> offered) {
         offered.values().stream()
@@ -33,21 +38,28 @@ final class SavedNames {
         if (offered.isEmpty()) {
             return Optional.empty();
         }
-        saved.stream().skip(names.size()).map(SavedResult::name).forEach(names::add);
-        Map<Long, Long> counts = new HashMap<>();
+        saved.subList(names.size(), saved.size()).forEach(result -> names.add(result.name()));
         return offered.entrySet().stream()
                 .filter(result -> !names.contains(result.getKey()))
-                .filter(result -> result.getValue().earlier()
-                        < counts.computeIfAbsent(result.getValue().object(), this::count))
+                .filter(result ->
+                        result.getValue().earlier() < count(result.getValue().object(), saved))
                 .map(Map.Entry::getKey)
                 .findFirst();
     }
 
-    private long count(long object) {
-        return patternsByObject.getOrDefault(object, List.of()).stream()
-                .flatMap(this::matching)
-                .distinct()
-                .count();
+    /** Looks at the results that are new since the last count, or at the object's own if those are fewer. */
+    private long count(long object, List<SavedResult> saved) {
+        List<String> patterns = patternsByObject.getOrDefault(object, List.of());
+        Tally last = talliesByObject.get(object);
+        long own = last == null || saved.size() - last.among > last.own
+                ? patterns.stream().flatMap(this::matching).distinct().count()
+                : last.own
+                        + saved.subList(last.among, saved.size()).stream()
+                                .filter(result -> patterns.stream()
+                                        .anyMatch(pattern -> WiredPublisher.matches(pattern, result.name())))
+                                .count();
+        talliesByObject.put(object, new Tally(own, saved.size()));
+        return own;
     }
 
     private Stream<String> matching(String pattern) {

@@ -5,10 +5,8 @@ import idem.engine.ports.BlobRef;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,18 +58,16 @@ public record RunState(
 
     /** Adds the results whose names are new. One that is known, but has no holder, takes that of the same bytes. */
     public RunState adding(List<SavedResult> more) {
-        Map<String, SavedResult> offered = new LinkedHashMap<>();
-        more.forEach(result -> offered.putIfAbsent(result.name(), result));
-        List<SavedResult> next = new ArrayList<>(results.size() + offered.size());
-        for (SavedResult saved : results) {
-            SavedResult again = offered.remove(saved.name());
-            boolean found = again != null
-                    && saved.blob().holders().isEmpty()
-                    && again.blob().sha256().equals(saved.blob().sha256());
-            next.add(found ? again : saved);
-        }
-        next.addAll(offered.values());
-        return with(course, next);
+        return with(course, ResultList.of(results).adding(more));
+    }
+
+    /** Changes the references to the results and the outcome, which must go on naming the same bytes. */
+    public RunState withSavedBlobs(UnaryOperator<BlobRef> change) {
+        List<SavedResult> next = results.stream()
+                .map(result -> new SavedResult(result.name(), change.apply(result.blob())))
+                .toList();
+        return new RunState(
+                phase, plan, packs, line, course, next, trace, outcome == null ? null : change.apply(outcome), error);
     }
 
     /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
@@ -154,18 +150,17 @@ public record RunState(
         if (!course.isCurrent(command.shard(), command.incarnation())) {
             return this;
         }
-        Map<String, SavedResult> offered = new HashMap<>();
-        command.results().forEach(result -> offered.put(result.name(), result));
-        for (SavedResult saved : results) {
-            SavedResult again = offered.remove(saved.name());
-            if (again != null && !again.blob().sha256().equals(saved.blob().sha256())) {
+        ResultList known = ResultList.of(results);
+        for (SavedResult again : command.results()) {
+            SavedResult saved = known.named(again.name());
+            if (saved != null && !again.blob().sha256().equals(saved.blob().sha256())) {
                 return stop(
                         Phase.FAILED,
                         null,
                         "a replay published " + saved.name() + " with other bytes than were saved" + EITHER_IS_WRONG);
             }
         }
-        return adding(command.results()).withTrace(trace.with(command.traces()));
+        return with(course, known.adding(command.results())).withTrace(trace.with(command.traces()));
     }
 
     private RunState with(Course nextCourse, List<SavedResult> nextResults) {
@@ -174,6 +169,14 @@ public record RunState(
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
         return new RunState(
-                last, plan, List.of(), Line.EMPTY, course.withoutShards(), results, trace, finalOutcome, why);
+                last,
+                plan,
+                List.of(),
+                Line.EMPTY,
+                course.withoutShards(),
+                List.copyOf(results),
+                trace,
+                finalOutcome,
+                why);
     }
 }
