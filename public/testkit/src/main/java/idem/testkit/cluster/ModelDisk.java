@@ -27,6 +27,9 @@ final class ModelDisk implements RecordLog {
     /** Whether it takes blobs, and then can't read them back. */
     boolean denying;
 
+    /** Whether it takes no new checkpoint, which keeps a run from committing one. */
+    boolean refusingLayers;
+
     ModelDisk(String folder) {
         this.folder = folder;
     }

@@ -8,6 +8,7 @@ import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.engine.ports.Retention;
 import idem.testkit.simulation.Timeline;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -45,7 +46,10 @@ final class ModelVolume implements Volume {
     }
 
     @Override
-    public void write(BlobRequest.Write write) {
+    public void write(BlobRequest.Write write) throws IOException {
+        if (disk.refusingLayers && write.shelf() instanceof Shelf.Checkpoint) {
+            throw new IOException("it takes no checkpoint");
+        }
         byte[] draft = write.offset() == 0 ? new byte[write.size()] : drafts.remove(write.upload());
         if (draft == null) {
             throw new IllegalStateException("a piece of blob " + write.sha256() + " came out of turn");

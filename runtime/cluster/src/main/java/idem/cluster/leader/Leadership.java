@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ public final class Leadership implements Catalogue {
     private final NodeDesk nodes;
     private final RecoveryDesk recovery;
     private final Latecomers latecomers;
+    private volatile Map<String, List<Integer>> layerCopies = Map.of();
 
     public Leadership(
             Leader self,
@@ -144,9 +146,7 @@ public final class Leadership implements Catalogue {
             case Request.Status _ -> term.read().thenCompose(this::status);
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->
-                term.read()
-                        .thenCompose(ledger ->
-                                term.loop().offload(() -> new Reply.Located(ledger.holdersOf(locate.sha256()))));
+                term.read().thenCompose(ledger -> term.loop().offload(() -> locate(ledger, locate.sha256())));
         };
     }
 
@@ -186,6 +186,7 @@ public final class Leadership implements Catalogue {
                             return term.loop()
                                     .offload(() -> new Wanted(
                                             ledger.lastingBlobs(),
+                                            ledger.layers(),
                                             ledger.running().stream()
                                                     .map(RunRecord::id)
                                                     .collect(Collectors.toSet()),
@@ -219,6 +220,11 @@ public final class Leadership implements Catalogue {
         census.lacking(holdersByHash);
     }
 
+    @Override
+    public void layerCopies(Map<String, List<Integer>> disksByHash) {
+        layerCopies = disksByHash;
+    }
+
     public void close() {
         LOG.info("{} no longer leads", term.leader().address());
         health.adjourn();
@@ -241,6 +247,13 @@ public final class Leadership implements Catalogue {
         public CompletableFuture<?> commit(Entry verdict) {
             return term.commit(verdict);
         }
+    }
+
+    private Reply locate(Ledger ledger, String sha256) {
+        return new Reply.Located(
+                Stream.concat(ledger.holdersOf(sha256).stream(), layerCopies.getOrDefault(sha256, List.of()).stream())
+                        .distinct()
+                        .toList());
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {

@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Era;
+import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
@@ -95,6 +96,19 @@ public record Ledger(
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         namedBlobs().forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
         return blobs.values().stream().map(this::locate).toList();
+    }
+
+    /** Lists the blobs of the running runs' committed checkpoints, each once. */
+    public List<BlobRef> layers() {
+        Map<String, BlobRef> blobs = new LinkedHashMap<>();
+        running().stream()
+                .flatMap(run -> run.state().course().shards().stream())
+                .flatMap(shard -> shard.checkpoint().stream())
+                .filter(layer -> !layer.isInitial())
+                .map(Layer::blob)
+                .distinct()
+                .forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
+        return List.copyOf(blobs.values());
     }
 
     /** Returns every holder that {@link #lastingBlobs} lists for some content, since repair relies on any of them. */

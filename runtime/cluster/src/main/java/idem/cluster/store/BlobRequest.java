@@ -40,6 +40,9 @@ public sealed interface BlobRequest {
      */
     record Replicate(BlobRef blob, long keepFreeBytes) implements BlobRequest {}
 
+    /** Does the same for a checkpoint's layer, which can be computed again. So a node that is short of disk or heap declines. */
+    record ReplicateLayer(BlobRef layer) implements BlobRequest {}
+
     /**
      * Asks which of some lasting blobs the disk holds, and has it count those as just written, so that no collection that
      * is under way takes them. It reads back each that it has not read within so many milliseconds.

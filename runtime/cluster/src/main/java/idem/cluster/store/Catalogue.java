@@ -13,10 +13,11 @@ public interface Catalogue {
      *
      * @param blobs every blob that must be kept, once, with its current holders: results and outcomes first, then the plans
      *     and packs of running runs
+     * @param layers the blobs of the running runs' committed checkpoints, each once
      * @param runningRuns the runs whose checkpoints must be kept
      * @param disposal which of the other lasting blobs may be deleted
      */
-    record Wanted(List<BlobRef> blobs, Set<Long> runningRuns, Disposal disposal) {}
+    record Wanted(List<BlobRef> blobs, List<BlobRef> layers, Set<Long> runningRuns, Disposal disposal) {}
 
     /**
      * Exceptions to the rule that a blob goes once it has been an orphan for long.
@@ -48,4 +49,7 @@ public interface Catalogue {
 
     /** Hears, for each wanted blob that has any, the holders on record that a survey found without a sound copy. */
     void lacking(Map<String, Set<Integer>> holdersByHash);
+
+    /** Hears which disks have further copies of checkpoints' layers, which {@link DiskDirectory#holdersOf} then reports. */
+    void layerCopies(Map<String, List<Integer>> disksByHash);
 }

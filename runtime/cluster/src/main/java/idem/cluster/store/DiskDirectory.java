@@ -24,8 +24,8 @@ public interface DiskDirectory {
     int nodeOf(int disk);
 
     /**
-     * Asks the control group where a lasting blob is now. The answer is empty if it is not a lasting blob. The
-     * future fails if no leader answers.
+     * Asks the control group where a lasting blob is now. For a checkpoint's layer it names only the copies that repair has
+     * added. The future fails if no leader answers.
      */
     CompletableFuture<List<Integer>> holdersOf(String sha256);
 }

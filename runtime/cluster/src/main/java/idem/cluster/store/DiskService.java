@@ -26,6 +26,9 @@ final class DiskService implements RequestHandler {
     /** A repair has its whole blob in the heap, so a larger one goes alone. */
     private static final int REPAIRS_IN_HEAP_BYTES = 16 << 20;
 
+    /** A layer that took more of the heap could fail the run that it is meant to help. */
+    private static final long LARGEST_LAYER_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     /** A disk that is sent nothing more can't show that it has mended, so an older failure is not held against it. */
     private static final Duration REFUSAL_COUNTS = Duration.ofMinutes(1);
 
@@ -109,6 +112,10 @@ final class DiskService implements RequestHandler {
                 keepFreeBytes > 0 && volume.freeBytes() - blob.size() < keepFreeBytes
                         ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
                         : replicate(blob);
+            case BlobRequest.ReplicateLayer(BlobRef layer) ->
+                layer.size() > LARGEST_LAYER_BYTES || volume.freeBytes() - layer.size() < 2 * BlobStore.HEADROOM_BYTES
+                        ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
+                        : replicate(layer);
             case BlobRequest.Hold(List<String> hashes, long readWithinMs) ->
                 onDisk(() -> new BlobAnswer.Held(hashes.stream()
                         .filter(sha256 -> hold(sha256, readWithinMs))

@@ -138,7 +138,7 @@ final class Get {
                                     recorded.stream()
                                             .filter(id -> !holders.contains(id))
                                             .toList());
-                            // Only a checkpoint has holders of its own and none on record.
+                            // Only a checkpoint that was never repaired has holders of its own and none on record.
                             return untried || !allLost || (recorded.isEmpty() && !holders.isEmpty())
                                     ? CompletableFuture.completedFuture(!untried)
                                     : isOnNoOtherDisk();

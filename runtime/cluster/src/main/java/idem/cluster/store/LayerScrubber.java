@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Has the holders of one run's checkpoints check the layers that this node's shards still build on. It is thread-safe.
  *
- * <p>A holder's own {@link Scrubber} would not do: repair ignores checkpoints, so only the shard's owner can replace a
+ * <p>A holder's own {@link Scrubber} would not do: repair goes only by which holders are live, so only the shard's owner can replace a
  * bad copy, which it does by writing the layer's content anew.
  */
 final class LayerScrubber {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,6 +59,7 @@ public final class Repairer implements AutoCloseable {
     private final DistinctLog log = new DistinctLog();
     private final Surveys surveys;
     private final Trimmer trimmer;
+    private final LayerRepairer layerRepairer;
     /** For each blob, the holders that a survey found without it. */
     private final Map<String, Set<Integer>> lacking = new HashMap<>();
 
@@ -95,6 +97,7 @@ public final class Repairer implements AutoCloseable {
         this.orphanAge = orphanAge;
         life = new Operation<>(loop);
         surveys = new Surveys(disks, life);
+        layerRepairer = new LayerRepairer(disks, catalogue, life);
         trimmer = new Trimmer(disks, catalogue, Collections.min(List.of(SURPLUS_AGE, orphanAge)));
         life.after(ROUND, this::round);
     }
@@ -123,11 +126,14 @@ public final class Repairer implements AutoCloseable {
     private void review(List<Surveys.Survey> surveyed, Catalogue.Wanted wanted) {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
+        Map<String, BlobRef> layers = new LinkedHashMap<>();
+        wanted.layers().forEach(layer -> layers.put(layer.sha256(), layer));
+        Predicate<String> isKept = sha256 -> blobs.containsKey(sha256) || layers.containsKey(sha256);
         lacking.keySet().retainAll(blobs.keySet());
         unrecorded.keySet().retainAll(blobs.keySet());
         for (Surveys.Survey survey : surveyed) {
             note(survey, blobs);
-            survey.pages().forEach(page -> collect(survey.disk(), page, blobs.keySet(), wanted));
+            survey.pages().forEach(page -> collect(survey.disk(), page, isKept, wanted));
         }
         if (!wanted.disposal().halted()) {
             surveyed.forEach(survey -> trimmer.trim(survey, blobs, this::sound));
@@ -151,6 +157,7 @@ public final class Repairer implements AutoCloseable {
                 .toList()
                 .iterator();
         repairMore();
+        layerRepairer.review(surveyed, layers, blobs.keySet());
     }
 
     private void repairMore() {
@@ -195,14 +202,14 @@ public final class Repairer implements AutoCloseable {
     }
 
     /** Whoever names a blob holds it first, and a disk deletes none that has been held since it was surveyed. */
-    private void collect(Disk disk, BlobAnswer.Stock stock, Set<String> named, Catalogue.Wanted wanted) {
+    private void collect(Disk disk, BlobAnswer.Stock stock, Predicate<String> isKept, Catalogue.Wanted wanted) {
         List<Long> ended = stock.checkpointedRuns().stream()
                 .filter(run -> !wanted.runningRuns().contains(run))
                 .toList();
         Catalogue.Disposal disposal = wanted.disposal();
         List<LastingCopy> orphans = stock.lasting().stream()
                 .filter(copy -> !disposal.halted()
-                        && !named.contains(copy.sha256())
+                        && !isKept.test(copy.sha256())
                         && !disposal.spared().contains(copy.sha256()))
                 .filter(copy -> stock.nowMs() - copy.writtenMs() > orphanAge.toMillis()
                         || disposal.givenUp().contains(copy.sha256()))

@@ -145,6 +145,10 @@ public final class ReplicationPolicy {
         return shelf instanceof Shelf.Checkpoint ? checkpointTarget : target;
     }
 
+    CopyRule checkpointTarget() {
+        return checkpointTarget;
+    }
+
     /** Picks the holders to keep. The latest come first, so a disk that was away, and may be again, gives way to its stand-in. */
     List<Integer> toKeep(List<Integer> soundHolders) {
         List<Disk> latestFirst = soundHolders.reversed().stream()

@@ -247,7 +247,7 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
     @Override
     public CompletableFuture<Wanted> wanted() {
         return CompletableFuture.completedFuture(
-                new Wanted(List.copyOf(named.values()), Set.copyOf(running), disposal));
+                new Wanted(List.copyOf(named.values()), List.of(), Set.copyOf(running), disposal));
     }
 
     @Override
@@ -271,6 +271,9 @@ final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
                                 blob.size(),
                                 blob.holders().stream().filter(id -> id != disk).toList()))));
     }
+
+    @Override
+    public void layerCopies(Map<String, List<Integer>> disksByHash) {}
 
     @Override
     public void close() {

@@ -1,0 +1,115 @@
+package idem.cluster.store;
+
+import idem.engine.ports.BlobRef;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Copies a committed checkpoint's layer again as soon as it has lost a holder. Its shard writes it anew for the next commit, but
+ * while machines keep going there may be no next commit. Only the repairer's loop may call it.
+ *
+ * <p>The new copy goes on the lasting shelf, where no commit deletes it, and is collected from here once no checkpoint needs it.
+ * The ledger does not hear of it: a new leader finds it in a survey.
+ */
+final class LayerRepairer {
+    private static final int COPIES_AT_ONCE = 64;
+
+    private final Disks disks;
+    private final Catalogue catalogue;
+    private final Operation<?> life;
+
+    /** The disks that have such a copy, by its hash. */
+    private final Map<String, Set<Integer>> copies = new HashMap<>();
+
+    /** The disks that have failed to take a layer, which are tried again only when no other is left. */
+    private final Map<String, Set<Integer>> failures = new HashMap<>();
+
+    private final Set<String> copying = new HashSet<>();
+    private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
+
+    LayerRepairer(Disks disks, Catalogue catalogue, Operation<?> life) {
+        this.disks = disks;
+        this.catalogue = catalogue;
+        this.life = life;
+    }
+
+    /**
+     * Takes the surveys, and what the catalogue said after them.
+     *
+     * @param lasting the hashes of the lasting blobs that must be kept
+     */
+    void review(List<Surveys.Survey> surveyed, Map<String, BlobRef> layers, Set<String> lasting) {
+        surveyed.forEach(survey -> review(survey, layers.keySet(), lasting));
+        copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
+        copies.values().removeIf(Set::isEmpty);
+        failures.keySet().retainAll(layers.keySet());
+        catalogue.layerCopies(copies.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
+        CopyRule target = disks.policy().checkpointTarget();
+        unreviewed = layers.values().stream()
+                .filter(layer -> target.wantsMoreThan(liveHolders(layer)))
+                .sorted(Comparator.comparingInt(layer -> liveHolders(layer).size()))
+                .iterator();
+        copyMore();
+    }
+
+    private void review(Surveys.Survey survey, Set<String> layers, Set<String> lasting) {
+        int disk = survey.disk().id();
+        List<LastingCopy> spent = new ArrayList<>();
+        survey.pages().stream().flatMap(page -> page.lasting().stream()).forEach(copy -> {
+            Set<Integer> held = copies.get(copy.sha256());
+            if (layers.contains(copy.sha256())) {
+                add(copies, copy.sha256(), disk);
+            } else if (held != null && held.remove(disk) && !lasting.contains(copy.sha256())) {
+                spent.add(copy);
+            }
+        });
+        if (!spent.isEmpty()) {
+            var _ = disks.ask(survey.disk(), new BlobRequest.Collect(List.of(), spent), Disks.LONG_TIMEOUT);
+        }
+    }
+
+    private void copyMore() {
+        while (unreviewed.hasNext() && copying.size() < COPIES_AT_ONCE && !life.result.isDone()) {
+            BlobRef layer = unreviewed.next();
+            List<Integer> live = liveHolders(layer);
+            if (!live.isEmpty() && !copying.contains(layer.sha256())) {
+                Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
+                List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
+                        .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
+                        .toList();
+                disks.policy().checkpointTarget().additions(live, candidates).stream()
+                        .findFirst()
+                        .ifPresent(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
+            }
+        }
+    }
+
+    private void copy(BlobRef layer, Disk target) {
+        copying.add(layer.sha256());
+        life.when(disks.ask(target, new BlobRequest.ReplicateLayer(layer), Repairer.timeToCopy(layer)), answer -> {
+            copying.remove(layer.sha256());
+            add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
+            copyMore();
+        });
+    }
+
+    private List<Integer> liveHolders(BlobRef layer) {
+        return layer.alsoOn(List.copyOf(copies.getOrDefault(layer.sha256(), Set.of()))).holders().stream()
+                .filter(disks.policy()::isLive)
+                .toList();
+    }
+
+    private static void add(Map<String, Set<Integer>> disksByHash, String sha256, int disk) {
+        disksByHash.computeIfAbsent(sha256, _ -> new TreeSet<>()).add(disk);
+    }
+}
