@@ -30,13 +30,12 @@ the slogan holds only because the group has died too. A dead group repairs nothi
 **So the seat is given at once, and the cluster does not call itself settled** until a majority of the new voters has every blob that can be reached. What an operator asks for, a drain or a removal, waits for that too.
 The promise is thus: since the cluster was last settled, a minority of the voters may be lost, with any number of other machines.
 
-While Raft changes seats, both lists count as voters. A majority of their union is a majority of each.
+While Raft changes seats, both lists count as voters. A change takes out one seat and adds one at most, so a majority of their union meets every majority of either.
 
 We also weighed keeping all the non-voting copies on one standby and seating that one next, so that a new voter has everything already. That makes one more machine hold all the data, and helps for only one more replacement.
 
 ## What can be added
 - **Zones.** `Site.domain` becomes the zone where there are three or more, and the machine otherwise. Seats and copies are then spread alike, and a majority of the voters can't lie in one zone.
 - **Workers.** A flag on `Site` keeps them out of `spares` and out of every goal for lasting blobs. A checkpoint that must outlive all workers is one more rule.
-- **Surplus copies.** A holder is surplus if the target is met without it by copies that have just been read back.
 - **Terabytes** can't sit on five voters. The small list that names a large blob's chunks stays under this rule. The chunks go to *groups* of servers, each as large as the control group and spread over the same zones, under the same
-  rule within the group, or to an object store, which is a tier with a rule of its own. The promise for them is then in terms of zones or groups, since no placement off the voters survives the loss of every other machine.
+  rule within the group, or to an object store, which is a tier with a rule of its own. The promise for them is then in terms of zones or groups, since no placement off the voters survives the loss of every other machine. See [what the store still needs](store-for-terabytes.md).

@@ -20,6 +20,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
+- [churn-outruns-checkpoints](churn-outruns-checkpoints.md): Machines that went one at a time took a run's committed checkpoint.
 - [class-path-unlike-java](class-path-unlike-java.md): A jar's Class-Path was followed otherwise than by Java.
 - [client-misses-the-leader-of-a-large-cluster](client-misses-the-leader-of-a-large-cluster.md): `status` said at random that a large cluster had no leader.
 - [client-prints-a-trace-as-it-closes](client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
@@ -210,7 +211,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
-- [repair-slows-with-the-results](repair-slows-with-the-results.md): Repair takes a time that grows with the square of the number of results.
+- [repair-slows-with-the-results](repair-slows-with-the-results.md): Repair took a time that grew with the square of the number of results.
 - [repair-stops-on-a-large-disk](repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
@@ -263,7 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [submitted-file-is-not-synced](submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
-- [surplus-copies-are-never-dropped](surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stays when that is back.
+- [surplus-copies-are-never-dropped](surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stayed when that was back.
 - [task-cell-never-forgotten](task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.

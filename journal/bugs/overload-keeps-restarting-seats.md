@@ -23,6 +23,9 @@ Now a voter's own `Stalls` count as a delay, from the third in a minute, and for
 Five real nodes were each stopped for up to 3 s in every 3.5 s. In three stretches of 70 s they went through 17, 12 and 9 terms before, and through 6, 0 and 0 now (one trial each).
 `HealthTest.starvedVotersSoonStopHoldingElections` is the same in the simulator. The 56 nodes were not tried again.
 
+**A third cause.** That test failed on 7 of 60 seeds, always for a seat that restarted a second time, a minute or more into the spell. Its first allowance, of 4 to 5 s, came from the second longest of its first few stalls, and the later need of 10 to 11 s was over twice that.
+A new server now provides for the longest stall, up to twice the usual one (`Stalls.expectedNs`). Two of the 60 seeds still fail: in one all the first stalls were short, and in the other a leader kept its first timeouts.
+
 **What is left.** Ratis reads its timeouts once, and a leader steps down by itself when they run out. So the first leaders of a starved spell still fall, and `HealthTest.starvedVotersKeepTheirLeader` is expected to fail.
 
 **Cost.** When a real delay begins, the first leader under it comes later by about four round trips. A starved voter waits for up to 20 s before it stands by itself, though a leader that its judges miss is succeeded as soon as before. No format or protocol changes.

@@ -1,6 +1,6 @@
-# Repair takes a time that grows with the square of the number of results
+# Repair took a time that grew with the square of the number of results
 
-**This bug is open.** Nothing is lost by it, but results stay short of their third copy for longer than the 90 s that are promised.
+Nothing was lost by it, but results stayed short of their third copy for longer than the 90 s that are promised.
 
 **Found by** an independent review, by reading.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A ledger never changes, so each `Entry.Move` copies the whole map of the blobs that repair has moved.
 
-**A way to fix it.** Share the map between versions, or record many copies in one entry. Neither has been tried. Either would only raise the number at which 90 s are too few.
+**Fix.** The map is a persistent one from PCollections, which versions of the ledger share. A running run's list of results had the same fault, and is now a `ResultList`, with an index by name. FIGURES
 
-**Test.** `LedgerTest.aCopyCostsLittleToRecordHoweverManyCameBefore`, which is expected to fail.
+**Test.** `LedgerTest.aCopyCostsLittleToRecordHoweverManyCameBefore` and `RunStateTest.savingAResultCostsLittleHoweverManyCameBefore`.
+
+**What is left.** Each copy is still an entry in the log. Repair, a status and each disk's request for its index still take a pass over all results, by the clock and not for each save. See [what the store still needs](../store-for-terabytes.md).

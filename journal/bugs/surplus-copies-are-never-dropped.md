@@ -1,6 +1,4 @@
-# Surplus copies are never dropped
-
-This bug is open.
+# Surplus copies were never dropped
 
 **Found by** a tester of the operator's tools.
 
@@ -8,6 +6,18 @@ This bug is open.
 
 **Cause.** Repair only adds holders, and collects only the blobs that nothing names.
 
-**Why it is not fixed.** To delete a copy of a saved result is safe only if three others are sound at that moment, and stay so. A leader that was deposed or restored from a backup, a drain that has counted the copy, and two deletions that each count on the other's copy would all have to be ruled out. A mistake would lose results, where the bug only wastes room, so it was not tried. Repair [no longer fills a disk](a-pause-fills-the-disks-for-good.md) with such copies.
+**Fix.** `Trimmer` surveys a disk, has the holders that are to stay read their copies back, commits that the disk is no holder, and then has it delete each copy that nobody has written or asked for since the survey.
+That stamp, which the collection of orphans already used, answers each danger that had kept this open:
 
-**Test.** `RepairerTest.aFourthCopyGoesOnceTheHolderThatWasAwayIsBack`, which is expected to fail.
+| danger | why it can't lose a copy that is needed |
+| --- | --- |
+| Two deletions count on each other's copies, as a deposed and a new leader's may | The one with the later survey asks its holders after both surveys, which voids the other's deletion of any of them. |
+| A drain has counted the copy | It read the copy back either after the survey, which voids the deletion, or before, and then the leader knows of the drain when it checks the policy for the commit. |
+| A save has counted the copy | The same bytes stay on a full set of holders, all on record. |
+| The leader was restored from a backup | It too leaves a full set that it has just had read back. Nothing is trimmed while a disk knows more than the ledger. |
+
+Of a disk that was away and its stand-in, the one that was away loses the copy, so a node that keeps pausing costs one round of copying and not one each time.
+
+**Test.** `RepairerTest.aFourthCopyGoesOnceTheHolderThatWasAwayIsBack`, `twoLeadersNeverDropTheCopiesThatEachOtherCountsOn` and `noCopyGoesWhileOneThatIsToStayCanNotBeReadBack`, and a schedule of pauses in `DurabilityTest`.
+
+**Cost.** Each dropped copy costs a reading of the five that stay. Each batch of up to 2,000 takes one pass over the ledger's results on every voter.

@@ -79,7 +79,7 @@ final class ModelReplica implements Replica {
         this.onChange = onChange;
         calls = new Calls(transport);
         loop = transport.loop();
-        allowance = calls.allowance();
+        allowance = calls.lastingAllowance();
         leastTimeout =
                 RatisSettings.leastElectionTimeout(world.config.founders().size());
         awaitLeader();

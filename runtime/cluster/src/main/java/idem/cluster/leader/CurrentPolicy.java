@@ -25,7 +25,7 @@ final class CurrentPolicy {
         return of(term.ledger().roster());
     }
 
-    /** While the seats change, both lists vote. A majority of them all is one of each list. */
+    /** Both lists count while the seats change. They differ by one seat at most each way, so a majority of them all meets every majority of either. */
     ReplicationPolicy of(Roster nextRoster) {
         List<Address> nextVoters = term.voter().seating().all().stream()
                 .map(Seat::address)

@@ -76,6 +76,11 @@ public final class Calls {
     }
 
     /** See {@link idem.cluster.transport.RoundTrips#woke}. */
+    /** See {@link idem.cluster.transport.RoundTrips#lastingAllowance}. */
+    public Duration lastingAllowance() {
+        return transport.roundTrips().lastingAllowance();
+    }
+
     public void woke(Duration late) {
         transport.roundTrips().woke(late);
     }

@@ -62,6 +62,11 @@ public final class RoundTrips {
                 .reduce(TRIPS_ALLOWED * stalls.usualNs(), Math::max));
     }
 
+    /** Returns the same for a seat's new server, which keeps its timeouts for as long as it runs. */
+    public Duration lastingAllowance() {
+        return Duration.ofNanos(Math.max(allowance().toNanos(), TRIPS_ALLOWED * stalls.expectedNs()));
+    }
+
     /** Takes note that a timer of this process has fired so late. */
     public void woke(Duration late) {
         stalls.observe(late.toNanos(), nanoClock.getAsLong());

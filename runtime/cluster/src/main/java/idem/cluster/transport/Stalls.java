@@ -43,4 +43,13 @@ final class Stalls {
                         .findFirst()
                         .orElse(0L);
     }
+
+    /**
+     * Returns the stall to provide for in timeouts that can't be changed later. The first few understate those to come, so it
+     * is the longest, unless that is over twice the usual one and so more likely a pause.
+     */
+    synchronized long expectedNs() {
+        return Math.min(
+                2 * usualNs(), recent.stream().mapToLong(Stall::lengthNs).max().orElse(0));
+    }
 }

@@ -23,6 +23,17 @@ class StallsTest {
         assertThat(stalls.usualNs()).isZero();
     }
 
+    @Test
+    void lastingTimeoutsProvideForTheLongestStallUnlessThatStandsAlone() {
+        observe(1, 10);
+        observe(5, 20);
+        assertThat(stalls.expectedNs()).isZero();
+        observe(1, 30);
+        assertThat(Duration.ofNanos(stalls.expectedNs())).hasSeconds(2);
+        observe(3, 40);
+        assertThat(Duration.ofNanos(stalls.expectedNs())).hasSeconds(5);
+    }
+
     private void observe(int lateSeconds, int second) {
         stalls.observe(
                 Duration.ofSeconds(lateSeconds).toNanos(),

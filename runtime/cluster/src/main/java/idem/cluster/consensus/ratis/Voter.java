@@ -108,7 +108,7 @@ final class Voter implements Replica {
                 new Strangers(seat, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
-        this.allowance = calls.allowance();
+        this.allowance = calls.lastingAllowance();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
