@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -33,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -42,6 +42,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -110,6 +111,11 @@ public final class ClusterClient implements AutoCloseable {
         line.alsoAsk(Stream.concat(Stream.of(answered), others.stream()).toList());
     }
 
+    /** While no leader can be found, also asks the nodes that {@code hints} then lists. */
+    public void whenLostAsk(Supplier<List<Address>> hints) {
+        line.whenLostAsk(hints);
+    }
+
     /** Tells a listener of every status that this client gets. */
     public void onStatus(Consumer<ClusterStatus> listener) {
         line.onStatus(listener);
@@ -142,19 +148,24 @@ public final class ClusterClient implements AutoCloseable {
      * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        return submit(UUID.randomUUID(), name, program, jar, inputHashes);
+        return submit(UUID.randomUUID(), Booking.NONE, name, program, jar, new InputHashes(inputHashes));
     }
 
-    /** Does the same for a caller that must know the run's identity beforehand. It must be new. */
+    /**
+     * Does the same for a caller that must know the run's identity beforehand. It must be new. If a run has the booking's key
+     * already, this returns that run, whose identity is another.
+     *
+     * @throws KeyTakenException if that run is of another program or input
+     */
     public long submit(
-            UUID identity, String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
+            UUID identity, Booking booking, String name, CheckedProgram program, byte[] jar, InputHashes inputHashes) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
                 .toArray();
         Uploads uploads = new Uploads(blobs);
         uploads.start(jar);
-        byte[] inputs = InputHashes.CODEC.encode(new InputHashes(new TreeMap<>(inputHashes)));
+        byte[] inputs = InputHashes.CODEC.encode(inputHashes);
         uploads.start(inputs);
         Submission submission =
                 Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
@@ -177,13 +188,15 @@ public final class ClusterClient implements AutoCloseable {
                     stored.get(1),
                     Runtime.version().toString(),
                     Build.describe(),
-                    System.currentTimeMillis());
+                    System.currentTimeMillis(),
+                    booking);
             RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
                     .along(submission.line());
             switch (record(new Request.Submit(identity.toString(), origin, state))) {
                 case Reply.Submitted submitted -> {
                     return submitted.run();
                 }
+                case Reply.KeyTaken(String why) -> throw giveUp(uploads, new KeyTakenException(why));
                 case Reply.StoreAgain(List<BlobRef> lacking) -> {
                     try {
                         startAgain(uploads, lacking, attempt);
@@ -274,7 +287,7 @@ public final class ClusterClient implements AutoCloseable {
             if (known > 0 && wentBack) {
                 results.clear();
             } else if (results.size() >= page.status().results()) {
-                return new Reply.Watched(page.status(), List.copyOf(results.values()));
+                return new Reply.Watched(page.status(), List.copyOf(results.values()), page.voters());
             }
         }
     }
@@ -395,7 +408,8 @@ public final class ClusterClient implements AutoCloseable {
         return (Reply.Admission) reply;
     }
 
-    private RunStatus numbered(long run) {
+    /** Returns where one run stands. */
+    public RunStatus numbered(long run) {
         RunStatus status = page(run, Integer.MAX_VALUE, Duration.ZERO).status();
         refuseIf(cluster -> cluster.doubtAboutNumber(run));
         return status;
@@ -409,7 +423,9 @@ public final class ClusterClient implements AutoCloseable {
             }
             throw new ClusterException(refused.why());
         }
-        return (Reply.Watched) reply;
+        Reply.Watched news = (Reply.Watched) reply;
+        line.votersAre(news.voters());
+        return news;
     }
 
     private void refuseDoubtsAbout(RunStatus run) {

@@ -89,4 +89,8 @@ public sealed interface Entry {
     /** Does as {@link Join} does, for a disk that is {@link Account#AHEAD}. As two entries, the second might be lost. */
     @Tag(18)
     record JoinAhead(@Tag(1) Applicant who) implements Entry {}
+
+    /** Lets runs out of the queue, or sends them back to it. */
+    @Tag(40)
+    record Reissue(@Tag(1) List<Ticket.Change> changes) implements Entry {}
 }

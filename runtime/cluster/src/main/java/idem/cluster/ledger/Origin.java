@@ -4,6 +4,7 @@ import idem.cluster.transport.Build;
 import idem.engine.ports.BlobRef;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -23,12 +24,33 @@ public record Origin(
         @Tag(4) BlobRef inputs,
         @Tag(5) String jdk,
         @Tag(6) String build,
-        @Tag(7) long submittedAtMillis) {
+        @Tag(7) long submittedAtMillis,
+        @Tag(20) Booking booking) {
     private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
 
     /** Of a run that a recovery knows only by its results. */
     public static final Origin UNKNOWN =
             new Origin("unknown", NO_BLOB, NO_BLOB.sha256(), NO_BLOB, "unknown", "unknown", 0);
+
+    public Origin {
+        booking = Objects.requireNonNullElse(booking, Booking.NONE);
+    }
+
+    public Origin(
+            String name,
+            BlobRef jar,
+            String codeSha256,
+            BlobRef inputs,
+            String jdk,
+            String build,
+            long submittedAtMillis) {
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, Booking.NONE);
+    }
+
+    /** Returns what the run is called: the name that it was given, or else its program's. */
+    public String title() {
+        return booking.name().isEmpty() ? name : booking.name();
+    }
 
     /** Leaves out those that are unknown. */
     public Stream<BlobRef> blobs() {
@@ -45,6 +67,7 @@ public record Origin(
     }
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {
-        return new Origin(name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis);
+        return new Origin(
+                name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis, booking);
     }
 }

@@ -70,6 +70,11 @@ public record RunState(
                 phase, plan, packs, line, course, next, trace, outcome == null ? null : change.apply(outcome), error);
     }
 
+    /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
+    public RunState withoutOwners() {
+        return with(course.withoutOwners(), results);
+    }
+
     /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
     public RunState stoppedAs(RunState other) {
         return with(course, other.results).stop(other.phase, other.outcome, other.error);
