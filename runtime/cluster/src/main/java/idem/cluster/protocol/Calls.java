@@ -75,12 +75,12 @@ public final class Calls {
         return transport.roundTrips().allowance(node, request.getClass());
     }
 
-    /** See {@link idem.cluster.transport.RoundTrips#woke}. */
     /** See {@link idem.cluster.transport.RoundTrips#lastingAllowance}. */
     public Duration lastingAllowance() {
         return transport.roundTrips().lastingAllowance();
     }
 
+    /** See {@link idem.cluster.transport.RoundTrips#woke}. */
     public void woke(Duration late) {
         transport.roundTrips().woke(late);
     }
