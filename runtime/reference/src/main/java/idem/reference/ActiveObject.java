@@ -9,6 +9,7 @@ import idem.api.spi.Activity;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Route;
@@ -69,6 +70,7 @@ final class ActiveObject extends WiredActivity {
     private long futuresAsked;
     private long childrenSpawned;
     private int identitiesGiven;
+    private long logged;
 
     ActiveObject(
             Run run,
@@ -329,6 +331,12 @@ final class ActiveObject extends WiredActivity {
         Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
         new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
+    }
+
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        var author = LogMessage.Author.ofObject(id(), name());
+        run.log.accept(LogMessage.of(author, ++logged, chronicle.served(), label, text, thrown));
     }
 
     @Override

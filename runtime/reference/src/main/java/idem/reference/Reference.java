@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class Reference {
 
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
+    private Consumer<LogMessage> log = _ -> {};
     private OptionalLong perturbation = OptionalLong.empty();
     private @Nullable Relief relief;
     private volatile RequestTypes requestTypes = new RequestTypes();
@@ -49,7 +51,7 @@ public final class Reference {
      * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
      */
     public Outcome run(ResultSink results) {
-        var run = new Run(program, results, perturbation, tracers, relief);
+        var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
         return run.toEnd();
     }
@@ -85,6 +87,12 @@ public final class Reference {
     /** Says whether a run that can be repeated ran out of memory after {@link #despiteOtherObjects} had added threads or queue room. */
     public boolean isBetterRepeated() {
         return relief != null && relief.isBetterRepeated();
+    }
+
+    /** Gives {@code sink} all that the program logs, on the threads that write it. Otherwise that is dropped. */
+    public Reference logging(Consumer<LogMessage> sink) {
+        log = sink;
+        return this;
     }
 
     /** Shows {@code tracer} every request that one object serves, in order, on that object's thread. */

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
 public final class IdemCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
+            NewCommand.class,
             CheckCommand.class,
             ReferenceCommand.class,
             RunCommand.class,
@@ -39,6 +40,7 @@ public final class IdemCommand {
             WaitCommand.class,
             RunsCommand.class,
             StatusCommand.class,
+            LogsCommand.class,
             TraceCommand.class,
             DashboardCommand.class,
             ResultsCommand.class,

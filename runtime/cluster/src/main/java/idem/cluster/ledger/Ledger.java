@@ -63,8 +63,10 @@ public record Ledger(
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
             case Entry.Restore restore -> restore(restore.run());
             case Entry.EndRecovery end ->
-                new Ledger(next, end.era(), lastRun, roster.recover(next), runs, moved, pieces);
+                new Ledger(
+                        next, end.era(), lastRun, end.unmarked() ? roster : roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
+            case Entry.Import change -> take(change);
             case Entry.Reissue reissue ->
                 new Ledger(next, era, lastRun, roster, Tickets.reissue(runs, reissue.changes()), moved, pieces);
         };
@@ -198,7 +200,16 @@ public record Ledger(
         if (run == null) {
             return with(roster);
         }
-        RunRecord advanced = run.with(run.state().apply(advance.command()));
+        return advancedTo(run.with(run.state().apply(advance.command())));
+    }
+
+    private Ledger take(Entry.Import change) {
+        RunRecord before = run(change.run().id()).orElse(change.run());
+        RunRecord after = change.appliedTo(before.state());
+        return before.isRunning() ? advancedTo(after) : with(after);
+    }
+
+    private Ledger advancedTo(RunRecord advanced) {
         Ledger next = with(advanced);
         return advanced.isRunning() ? next : next.withoutUnwantedMoves().withoutOldTraces(advanced.id());
     }

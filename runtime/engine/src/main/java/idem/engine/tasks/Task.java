@@ -1,8 +1,12 @@
 package idem.engine.tasks;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
 import idem.engine.futures.FutureName;
+import idem.engine.plan.LoadedProgram;
+import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,10 @@ class Task extends TaskActivity implements Comparable<Task> {
     @Nullable
     Trace trace;
 
+    /** Null until it first runs here. */
+    @Nullable
+    LoadedProgram program;
+
     boolean awaited;
     boolean finished;
     long spentNs;
@@ -39,6 +47,13 @@ class Task extends TaskActivity implements Comparable<Task> {
         this.function = function;
         this.argument = argument;
         argumentWords = argument.length;
+    }
+
+    @Override
+    public void log(String label, String text, @Nullable Throwable thrown) {
+        LoadedProgram loaded = requireNonNull(program);
+        var author = LogMessage.Author.ofTask(name.caller(), loaded.wiredName(name.caller()), name.number());
+        loaded.log(author, ++logged, 0, label, text, thrown);
     }
 
     /** Puts the older first. */
