@@ -47,3 +47,6 @@ A simulated test is exact at one commit, but any change of timing deals its sche
 | The audit with seed 517004 | [A likely cause is known](bugs/gathered-ring-is-spread-again.md), and open. |
 | `SweepTest` | It tries three times to reach a step, and counts apart those that it did not reach. A power cut while founding is [fixed](bugs/power-cut-while-founding.md). |
 | The sleeps of `MembershipTest` and `RoutingTest`, the limits on real time of `RebalancerTest`, `HungDiskTest` and `InProcessCluster`, `MemoryGuardTest`'s greedy run, and `FreePorts` between two builds | Left. They depend on the machine, by reading. |
+
+**A count of connections.** `HealthTest.aConnectionThatIsResetIsOpenedAgainFromOneEnd` allows 22, and nearly every seed has just that many: 14 neighbours, and both ends dial each of four judges' lanes. Of 40 seeds, two had a 23rd because the victim held part of the submission, and so had a client's connection, which the reset does not break.
+The test now counts only connections with nodes. Two others had a second bulk connection to one neighbour. By reading, that is a datagram, which does not wait for the other end to dial. That is left, since an accusation must not wait.
