@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drops an entry that was being written to the log when the power failed. It was never synced, so never confirmed. Ratis
@@ -25,6 +27,8 @@ public final class TornTail {
     private static final int SECTOR_BYTES = 512;
     private static final int MOST_LENGTH_BYTES = 4;
 
+    private static final Logger LOG = LoggerFactory.getLogger(TornTail.class);
+
     private final byte[] log;
 
     private TornTail(byte[] log) {
@@ -35,6 +39,10 @@ public final class TornTail {
         byte[] log = Files.readAllBytes(openSegment);
         int length = soundLength(log);
         if (length < log.length) {
+            LOG.warn(
+                    "{} has a half-written entry, so the {} bytes from there on are dropped; unless the power failed, check this disk",
+                    openSegment,
+                    new TornTail(log).endOfWriting(length) - length);
             try (RandomAccessFile file = new RandomAccessFile(openSegment.toFile(), "rw")) {
                 file.setLength(length);
             }
@@ -53,10 +61,7 @@ public final class TornTail {
 
     /** A flipped bit in a length can make an entry seem to reach into the zeros, but then whole ones lie inside it. */
     private boolean isTorn(int start) {
-        int written = log.length;
-        while (written > start && log[written - 1] == 0) {
-            written--;
-        }
+        int written = endOfWriting(start);
         boolean cutShort = Math.ceilDiv(written, SECTOR_BYTES) * SECTOR_BYTES < endOf(start)
                 && IntStream.range(start, written).noneMatch(this::isWhole);
         return written > start && (cutShort || hasHole(start, Math.min(written, endOf(start)), written));
@@ -72,6 +77,14 @@ public final class TornTail {
             from = edge;
         }
         return false;
+    }
+
+    private int endOfWriting(int start) {
+        int written = log.length;
+        while (written > start && log[written - 1] == 0) {
+            written--;
+        }
+        return written;
     }
 
     private boolean isWhole(int start) {
