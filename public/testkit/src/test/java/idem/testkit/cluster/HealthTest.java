@@ -239,7 +239,7 @@ class HealthTest {
         scene.world.reset(victim);
         scene.pass(1);
         // It has 14 neighbours, of which 4 are its judges and may probe it.
-        assertThat(victim.node.links.openConnections()).isBetween(14, 14 + 2 * 4);
+        assertThat(victim.node.links.connectionsWithNodes()).isBetween(14, 14 + 2 * 4);
     }
 
     /** On small VMs, the handshakes of a node that has lost all its connections take over a second. */

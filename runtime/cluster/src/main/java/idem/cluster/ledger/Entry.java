@@ -7,6 +7,7 @@ import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,10 @@ public sealed interface Entry {
 
     @Tag(7)
     record Move(@Tag(1) String sha256, @Tag(2) List<Integer> holders) implements Entry {}
+
+    /** Takes a disk off the record of some blobs, since it is about to drop its surplus copies of them. */
+    @Tag(21)
+    record Trim(@Tag(1) int disk, @Tag(2) Set<String> hashes) implements Entry {}
 
     /** Gives no later run a number up to this one. */
     @Tag(12)
