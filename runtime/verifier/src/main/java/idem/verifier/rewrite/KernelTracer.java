@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -35,13 +37,54 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     private static final int MOST_CALLS = 1000;
     private static final Set<String> CAPTURED_TYPES = Set.of("I", "J", "D", "[J", "[D");
-    private static final Symbol LANE = new Symbol(-1, Type.INT_TYPE);
-    private static final Symbol LAMBDA = new Symbol(-2, Type.getType(Object.class));
-    private static final Symbol UNSET = new Symbol(-3, Type.getType(Object.class));
 
-    private final Site forEach;
-    private final Hierarchy hierarchy;
-    private final List<FieldNode> captures;
+    static final Symbol LANE = new Symbol(-1, Type.INT_TYPE);
+
+    /** The lambda, or the object whose method has the loop. */
+    static final Symbol THIS = new Symbol(-2, Type.getType(Object.class));
+
+    static final Symbol UNSET = new Symbol(-3, Type.getType(Object.class));
+
+    /** What {@link OpaqueOperands} adds. The loops that are written from the steps have their own remedy. */
+    private static final Symbol INT_ZERO = new Symbol(-4, Type.INT_TYPE);
+
+    private static final Symbol LONG_ZERO = new Symbol(-5, Type.LONG_TYPE);
+
+    /** What a kernel can see around it. */
+    interface Scope {
+        /** {@return how many numbers are kept for captures} */
+        int captures();
+
+        /** {@return the capture that holds a static field, or a field of {@link #THIS}, or null if none can} */
+        @Nullable
+        Symbol capture(FieldInsnNode read);
+
+        /** {@return the one method of the program that a call enters, if that is known} */
+        @Nullable
+        Method target(MethodInsnNode call);
+    }
+
+    private record Lambda(List<FieldNode> fields, Hierarchy hierarchy) implements Scope {
+        @Override
+        public int captures() {
+            return fields.size();
+        }
+
+        @Override
+        public @Nullable Symbol capture(FieldInsnNode read) {
+            int number = fields.stream().map(field -> field.name).toList().indexOf(read.name);
+            return read.getOpcode() == Opcodes.GETFIELD ? new Symbol(number, Type.getType(read.desc)) : null;
+        }
+
+        @Override
+        public @Nullable Method target(MethodInsnNode call) {
+            Method called = hierarchy.resolve(call);
+            return called != null && called.isProgram() && called.is(Opcodes.ACC_STATIC) ? called : null;
+        }
+    }
+
+    private final Site start;
+    private final Scope scope;
     private final List<Step> steps = new ArrayList<>();
     private final Deque<Method> running = new ArrayDeque<>();
     private int calls;
@@ -61,17 +104,17 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         final String advice;
 
         Unfit(Site site, String problem, String advice) {
+            super(problem, null, false, false);
             this.site = site;
             this.problem = problem;
             this.advice = advice;
         }
     }
 
-    private KernelTracer(Site forEach, List<FieldNode> captures, Hierarchy hierarchy) {
+    KernelTracer(Site start, Scope scope) {
         super(Opcodes.ASM9);
-        this.forEach = forEach;
-        this.captures = captures;
-        this.hierarchy = hierarchy;
+        this.start = start;
+        this.scope = scope;
     }
 
     /** Traces the method of a lambda's class, or throws {@link Unfit}. */
@@ -84,33 +127,60 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
                         "copy what it needs into local variables of the types long[], double[], int, long and double.");
             }
         }
-        var tracer = new KernelTracer(forEach, kernel.owner().fields, hierarchy);
-        tracer.run(kernel, List.of(LAMBDA, LANE));
+        var tracer = new KernelTracer(forEach, new Lambda(kernel.owner().fields, hierarchy));
+        tracer.run(kernel, List.of(THIS, LANE));
         return tracer.steps;
     }
 
-    private Symbol run(Method method, List<? extends Symbol> arguments) {
-        if (running.contains(method) || ++calls > MOST_CALLS) {
-            throw tooLong();
-        }
-        running.push(method);
+    /** {@return the steps so far} The first has the number after the captures'. */
+    List<Step> steps() {
+        return steps;
+    }
+
+    static Frame<Symbol> emptyFrame(Method method) {
         var frame = new Frame<Symbol>(method.node().maxLocals, method.node().maxStack);
         for (int slot = 0; slot < frame.getLocals(); slot++) {
             frame.setLocal(slot, UNSET);
         }
+        return frame;
+    }
+
+    private Symbol run(Method method, List<? extends Symbol> arguments) {
+        Frame<Symbol> frame = emptyFrame(method);
         int slot = 0;
         for (Symbol argument : arguments) {
             frame.setLocal(slot, argument);
             slot += argument.getSize();
         }
+        InsnList code = method.node().instructions;
+        if (code.size() == 0) {
+            throw new Unfit(start, method + " has no code", "do the computation in Java.");
+        }
+        Symbol result = run(method, frame, code.getFirst(), null);
+        return result == null ? UNSET : result;
+    }
+
+    /**
+     * Runs a method's code on a frame, which it changes.
+     *
+     * @param end the instruction in front of which to stop, or null to run until the method returns
+     * @return what the method returned, or null if it came to {@code end}
+     */
+    @Nullable
+    Symbol run(Method method, Frame<Symbol> frame, AbstractInsnNode first, @Nullable AbstractInsnNode end) {
+        if (running.contains(method) || ++calls > MOST_CALLS) {
+            throw tooLong();
+        }
+        running.push(method);
         try {
-            for (AbstractInsnNode instruction : method.node().instructions) {
+            for (AbstractInsnNode instruction = first;
+                    !Objects.equals(instruction, end);
+                    instruction = instruction.getNext()) {
                 int opcode = instruction.getOpcode();
                 if (instruction instanceof JumpInsnNode
-                        || !method.node().tryCatchBlocks.isEmpty()) {
+                        || (end == null && !method.node().tryCatchBlocks.isEmpty())) {
                     throw branches(instruction);
                 } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
-                    running.pop();
                     return opcode == Opcodes.RETURN ? UNSET : frame.pop();
                 } else if (opcode >= 0) {
                     frame.execute(instruction, this);
@@ -118,12 +188,19 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
             }
         } catch (AnalyzerException e) {
             throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
+        } finally {
+            running.pop();
         }
-        throw new Unfit(forEach, method + " has no code", "do the computation in Java.");
+        return null;
     }
 
     @Override
     public Symbol newOperation(AbstractInsnNode instruction) {
+        if (instruction instanceof FieldInsnNode read) {
+            return read.owner.equals(Substitutes.RUNTIME + "Opaque")
+                    ? (read.desc.equals("J") ? LONG_ZERO : INT_ZERO)
+                    : capture(read);
+        }
         int opcode = instruction.getOpcode();
         Object constant = switch (instruction) {
             case LdcInsnNode load -> load.cst;
@@ -149,9 +226,8 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     @Override
     public Symbol unaryOperation(AbstractInsnNode instruction, Symbol value) {
-        if (value.equals(LAMBDA) && instruction instanceof FieldInsnNode capture) {
-            int number = captures.stream().map(field -> field.name).toList().indexOf(capture.name);
-            return new Symbol(number, Type.getType(capture.desc));
+        if (value.equals(THIS) && instruction.getOpcode() == Opcodes.GETFIELD) {
+            return capture((FieldInsnNode) instruction);
         } else if (instruction.getOpcode() == Opcodes.I2D) {
             return add(Operation.LONG_TO_DOUBLE, unaryOperation(new InsnNode(Opcodes.I2L), value).number, 0);
         } else if (instruction.getOpcode() == Opcodes.I2L && value.equals(LANE)) {
@@ -162,7 +238,10 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     @Override
     public Symbol binaryOperation(AbstractInsnNode instruction, Symbol first, Symbol second) {
-        if (instruction.getOpcode() >= Opcodes.LCMP && instruction.getOpcode() <= Opcodes.DCMPG) {
+        if ((second.equals(INT_ZERO) && instruction.getOpcode() == Opcodes.IADD)
+                || (second.equals(LONG_ZERO) && instruction.getOpcode() == Opcodes.LADD)) {
+            return first;
+        } else if (instruction.getOpcode() >= Opcodes.LCMP && instruction.getOpcode() <= Opcodes.DCMPG) {
             throw branches(instruction);
         } else if (first.type.getSort() == Type.ARRAY) {
             requireLane(instruction, second);
@@ -179,8 +258,8 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     @Override
     public Symbol naryOperation(AbstractInsnNode instruction, List<? extends Symbol> values) {
-        Method called = instruction instanceof MethodInsnNode call ? hierarchy.resolve(call) : null;
-        return called != null && called.isProgram() && called.is(Opcodes.ACC_STATIC)
+        Method called = instruction instanceof MethodInsnNode call ? scope.target(call) : null;
+        return called != null && (called.is(Opcodes.ACC_STATIC) || values.getFirst().equals(THIS))
                 ? run(called, values)
                 : apply(instruction, values);
     }
@@ -209,7 +288,7 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         Operation operation = Stream.of(Operation.values())
                 .filter(known ->
                         known.matches(instruction) && List.of(known.operands()).equals(types))
-                .filter(_ -> !operands.contains(LANE))
+                .filter(_ -> operands.stream().allMatch(operand -> operand.number() >= 0))
                 .findFirst()
                 .orElseThrow(() -> unknown(instruction));
         return add(operation, operands.getFirst().number(), operands.getLast().number());
@@ -220,7 +299,15 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
             throw tooLong();
         }
         steps.add(new Step(operation, first, second));
-        return new Symbol(captures.size() + steps.size() - 1, operation.result());
+        return new Symbol(scope.captures() + steps.size() - 1, operation.result());
+    }
+
+    private Symbol capture(FieldInsnNode read) {
+        Symbol capture = scope.capture(read);
+        if (capture == null) {
+            throw unknown(read);
+        }
+        return capture;
     }
 
     private void requireLane(AbstractInsnNode instruction, Symbol index) {
@@ -240,9 +327,11 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
     }
 
     private Unfit unknown(AbstractInsnNode instruction) {
-        String what = instruction instanceof MethodInsnNode call
-                ? Method.shortName(call.owner) + "." + call.name
-                : "an operation";
+        String what = switch (instruction) {
+            case MethodInsnNode call -> Method.shortName(call.owner) + "." + call.name;
+            case FieldInsnNode field -> "the field " + Method.shortName(field.owner) + "." + field.name;
+            default -> "an operation";
+        };
         return unfit(
                 instruction,
                 "a kernel uses " + what + ", which has no exact and fast form in vectors",
@@ -251,7 +340,7 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     private Unfit tooLong() {
         return new Unfit(
-                forEach,
+                start,
                 "the kernel is recursive, or has more than " + MOST_STEPS + " operations and constants",
                 "split it into several, which pass their values in arrays.");
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -45,6 +46,12 @@ final class CallGraph {
 
     Collection<ProgramMethod> methods() {
         return methods.values();
+    }
+
+    /** {@return the method that the class named in the call declares for it, if that is the program's} */
+    @Nullable
+    ProgramMethod declared(MethodInsnNode call) {
+        return methods.get(ProgramMethod.key(call.owner, call.name, call.desc));
     }
 
     Set<ProgramMethod> targets(MethodInsnNode call) {

@@ -39,6 +39,17 @@ final class Loops {
     record Counter(int slot, int step) {
         private static final int STRETCH = 1 << 18;
 
+        /** {@return code that gives the number of turns, from this one, that end without a poll} The step must be 1. */
+        InsnList turnsBeforePoll() {
+            var code = new InsnList();
+            code.add(new LdcInsnNode(STRETCH / 2 - 1));
+            code.add(new VarInsnNode(Opcodes.ILOAD, slot));
+            code.add(new InsnNode(Opcodes.ISUB));
+            code.add(new LdcInsnNode(STRETCH - 1));
+            code.add(new InsnNode(Opcodes.IAND));
+            return code;
+        }
+
         /** {@return code that jumps unless this turn polls} Loops tend to begin near 0, so that is far from a poll. */
         InsnList skipUnlessDue(LabelNode skip) {
             var code = new InsnList();

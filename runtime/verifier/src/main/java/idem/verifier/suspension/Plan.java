@@ -51,6 +51,7 @@ final class Plan {
     private final CallGraph graph;
     private final Set<String> oversized;
     private final Map<ProgramMethod, Loops.Checks> checks = new HashMap<>();
+    private final VectorizedLoops vectorized;
     private final Set<ProgramMethod> suspendable;
     private final Set<ProgramMethod> doubtful;
 
@@ -59,6 +60,7 @@ final class Plan {
         this.graph = new CallGraph(hierarchy);
         this.oversized = oversized;
         placePolls();
+        vectorized = new VectorizedLoops(graph, checks);
         suspendable = graph.closure(
                 method -> canSave(method) && (hasLeaf(method) || !polls(method).isEmpty()),
                 method -> method.callers.stream().filter(this::canSave).toList());
@@ -84,6 +86,10 @@ final class Plan {
     /** {@return the counter that chooses when a poll happens, or null if it always does} */
     Loops.@Nullable Counter counterOf(ProgramMethod method, AbstractInsnNode poll) {
         return Objects.requireNonNull(checks.get(method)).counters().get(poll);
+    }
+
+    VectorizedLoops vectorized() {
+        return vectorized;
     }
 
     boolean isSuspendable(ProgramMethod method) {

@@ -1,5 +1,6 @@
 package idem.verifier.suspension;
 
+import idem.verifier.rewrite.SumLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stack bottom first
  * @param locals only the live ones
  * @param counter for a poll that happens only in some turns of its loop
+ * @param sum for such a poll, if a kernel can take its loop's other turns
  */
 record Site(
         int number,
@@ -20,7 +22,8 @@ record Site(
         int line,
         List<Value> stack,
         List<Value> locals,
-        Loops.@Nullable Counter counter) {
+        Loops.@Nullable Counter counter,
+        @Nullable SumLoop sum) {
     enum Kind {
         /** Stops in front of the instruction, and resumes there without polling again. */
         POLL,

@@ -50,7 +50,7 @@ final class SiteWriter {
         method.instructions.add(save);
         if (site.kind() == Site.Kind.POLL) {
             if (site.counter() != null) {
-                before.add(site.counter().skipUnlessDue(resume));
+                before.add(site.counter().skipUnlessDue(nextTurn(site, (JumpInsnNode) at, resume)));
             }
             before.add(test(doubtful ? "pollInDoubt" : "poll", save));
         } else {
@@ -118,6 +118,21 @@ final class SiteWriter {
                 method.instructions.set(at, new InsnNode(Opcodes.ARETURN));
             }
         }
+    }
+
+    /**
+     * {@return where a counted loop goes on from a turn without a poll} If it has a kernel, that is called only as the loop
+     * is entered or resumed, and after each poll.
+     */
+    private LabelNode nextTurn(Site poll, JumpInsnNode back, LabelNode usual) {
+        if (poll.sum() == null || poll.counter() == null) {
+            return usual;
+        }
+        var scalar = new LabelNode();
+        InsnList call = poll.sum().call(poll.counter().turnsBeforePoll(), slots.spare(), scalar);
+        call.add(scalar);
+        method.instructions.insertBefore(Instructions.executable(back.label), call);
+        return scalar;
     }
 
     private void keepOperand(InsnList code) {

@@ -1,5 +1,6 @@
 package idem.verifier.suspension;
 
+import idem.verifier.rewrite.SumLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,7 +38,7 @@ final class Survey {
             }
             boolean reachable = frame.stack != null;
             if (reachable && plan.polls(method).contains(instruction)) {
-                addSite(Site.Kind.POLL, at, 0, plan.counterOf(method, instruction));
+                addSite(Site.Kind.POLL, at, 0, plan.counterOf(method, instruction), plan.vectorized().endingAt(instruction));
             }
             if (reachable && instruction instanceof MethodInsnNode call) {
                 addCall(call, at, plan);
@@ -72,17 +73,17 @@ final class Survey {
         if (call.name.equals("<init>")) {
             addConstruction(at, frame.stack.size() - operandSlots);
         } else if (Instructions.isLeaf(call)) {
-            addSite(Site.Kind.LEAF, at, 0, null);
+            addSite(Site.Kind.LEAF, at, 0, null, null);
         } else if (plan.maySuspend(call)) {
-            addSite(Site.Kind.CALL, at, operandSlots, null);
+            addSite(Site.Kind.CALL, at, operandSlots, null, null);
         }
     }
 
-    private void addSite(Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter) {
+    private void addSite(Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter, @Nullable SumLoop sum) {
         List<Value> stack = Value.of(frame.stack.subList(0, frame.stack.size() - consumedSlots));
         List<Value> locals = Value.of(frame.locals);
         locals.removeIf(local -> !liveness.isLiveBefore(at, local.slot()));
-        sites.add(new Site(sites.size(), kind, at, line, stack, locals, counter));
+        sites.add(new Site(sites.size(), kind, at, line, stack, locals, counter, sum));
         for (List<Value> values : List.of(stack, locals)) {
             for (Value value : values) {
                 if (value.verified() instanceof Label unconstructed) {

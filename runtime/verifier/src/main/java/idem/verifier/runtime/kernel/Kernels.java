@@ -42,20 +42,11 @@ public final class Kernels {
         List<Step> steps = Step.decode(source.steps());
         MethodType type = source.type();
         Type[] captures = Type.getArgumentTypes(type.dropParameterTypes(0, 1).descriptorString());
-        MethodHandle scalars = define(type.insertParameterTypes(0, int.class), new ScalarLoop(captures, steps));
+        MethodHandle scalars = new ScalarLoop(captures, steps).define(type.insertParameterTypes(0, int.class));
         // The vectors return the first lane that they left, and the scalar loop goes on from there.
         return VectorUnit.HERE
                 .map(unit -> MethodHandles.foldArguments(
-                        scalars, define(type.changeReturnType(int.class), new VectorLoop(captures, steps, unit))))
+                        scalars, new VectorLoop(captures, steps, unit).define(type.changeReturnType(int.class))))
                 .orElseGet(() -> MethodHandles.insertArguments(scalars, 0, 0));
-    }
-
-    private static MethodHandle define(MethodType type, LaneLoop loop) {
-        try {
-            Lookup kernel = loop.home.defineHiddenClass(loop.write(type.descriptorString()), true);
-            return kernel.findStatic(kernel.lookupClass(), LaneLoop.METHOD, type);
-        } catch (ReflectiveOperationException e) {
-            throw new InternalError("can't define a kernel", e);
-        }
     }
 }

@@ -1,6 +1,8 @@
 package idem.verifier.runtime.kernel;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.ClassWriter;
@@ -10,15 +12,15 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
 
-/** Writes a static method that runs a kernel's steps, in their order, for a range of lanes. Captures are its last arguments. */
+/** Writes a static method that runs a kernel's steps, in their order, for a range of lanes. */
 abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
-    static final String METHOD = "run";
+    private static final String METHOD = "run";
 
     /** Stands in for {@link idem.verifier.runtime.Opaque#longZero}, which a class among the JDK's can't see. */
     private static final String ZERO = "zero";
 
     /** Defines the loop's class, in its own package. */
-    final Lookup home;
+    private final Lookup home;
 
     final Type[] captures;
 
@@ -28,15 +30,25 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     /** The local variable of each value so far. */
     private final List<Integer> locals = new ArrayList<>();
 
-    LaneLoop(Lookup home, Type[] captures, List<Step> steps) {
+    /** @param name of the class, which the options of a node's JIT refer to */
+    LaneLoop(Lookup home, String name, Type[] captures, List<Step> steps) {
         this.home = home;
-        this.owner = Type.getObjectType(home.lookupClass().getPackageName().replace('.', '/') + "/Kernel");
+        this.owner = Type.getObjectType(home.lookupClass().getPackageName().replace('.', '/') + "/" + name);
         this.captures = captures;
         this.steps = steps;
     }
 
-    /** {@return the class file} */
-    final byte[] write(String descriptor) {
+    /** Writes the method, whose type must be the one that the subclass describes, and loads it. */
+    final MethodHandle define(MethodType type) {
+        try {
+            Lookup kernel = home.defineHiddenClass(write(type.descriptorString()), true);
+            return kernel.findStatic(kernel.lookupClass(), METHOD, type);
+        } catch (ReflectiveOperationException e) {
+            throw new InternalError("can't define a kernel", e);
+        }
+    }
+
+    private byte[] write(String descriptor) {
         ClassWriter type = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
         type.visit(
                 Opcodes.V25,
@@ -67,8 +79,24 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     /** {@return the type in which this loop holds values of a scalar type} */
     abstract Type holder(Type scalar);
 
-    final void loadCapture(GeneratorAdapter code, int capture) {
+    /** Ends a turn of the loop, given the local variable that holds the last step's result. */
+    void endTurn(GeneratorAdapter code, int result, int lane) {}
+
+    /** Captures are the method's last arguments, unless a subclass has them elsewhere. */
+    void loadCapture(GeneratorAdapter code, int capture) {
         code.loadArg(code.getArgumentTypes().length - captures.length + capture);
+    }
+
+    /** Loads a capture from its bits, which are in the method's last argument, a {@code long[]}. */
+    final void unpackCapture(GeneratorAdapter code, int capture) {
+        code.loadArg(code.getArgumentTypes().length - 1);
+        code.push(capture);
+        code.arrayLoad(Type.LONG_TYPE);
+        if (captures[capture].equals(Type.DOUBLE_TYPE)) {
+            Operation.BITS_TO_DOUBLE.scalarInstruction().accept(code);
+        } else {
+            code.cast(Type.LONG_TYPE, captures[capture]);
+        }
     }
 
     final void loadOperand(GeneratorAdapter code, Step step, int operand) {
@@ -102,6 +130,7 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
             }
             keep(code, operation.result());
         }
+        endTurn(code, locals.getLast(), lane);
         code.iinc(lane, stride);
         code.goTo(head);
         code.mark(done);
@@ -109,7 +138,12 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
 
     /** Pops an int into a new local variable, and returns that. */
     static int keepInt(GeneratorAdapter code) {
-        int local = code.newLocal(Type.INT_TYPE);
+        return keepAs(code, Type.INT_TYPE);
+    }
+
+    /** Pops a value into a new local variable, and returns that. */
+    static int keepAs(GeneratorAdapter code, Type type) {
+        int local = code.newLocal(type);
         code.storeLocal(local);
         return local;
     }
@@ -122,8 +156,7 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
         if (scalar.getSort() == Type.VOID) {
             locals.add(-1);
         } else {
-            locals.add(code.newLocal(holder(scalar)));
-            code.storeLocal(locals.getLast());
+            locals.add(keepAs(code, holder(scalar)));
         }
     }
 }

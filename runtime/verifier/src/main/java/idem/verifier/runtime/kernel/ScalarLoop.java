@@ -1,6 +1,7 @@
 package idem.verifier.runtime.kernel;
 
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
 import java.util.List;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -10,9 +11,13 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * Writes {@code void run(int from, int count, captures...)}, which does one lane at a time. A missing or short array makes
  * it throw just where the program's own code would.
  */
-final class ScalarLoop extends LaneLoop {
+sealed class ScalarLoop extends LaneLoop permits ScalarSum {
     ScalarLoop(Type[] captures, List<Step> steps) {
-        super(MethodHandles.lookup(), captures, steps);
+        this(MethodHandles.lookup(), "Kernel", captures, steps);
+    }
+
+    ScalarLoop(Lookup home, String name, Type[] captures, List<Step> steps) {
+        super(home, name, captures, steps);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package idem.verifier.runtime.kernel;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,8 +27,16 @@ public record Step(Operation operation, long first, int second) {
                 .toList();
     }
 
-    List<Integer> operands() {
+    public List<Integer> operands() {
         return Stream.of((int) first, second).limit(operation.operands().length).toList();
+    }
+
+    /** {@return this step with a new number for each of its operands} */
+    public Step renumbered(IntUnaryOperator numbers) {
+        List<Integer> operands = operands();
+        return operands.isEmpty()
+                ? this
+                : new Step(operation, numbers.applyAsInt(operands.getFirst()), numbers.applyAsInt(operands.getLast()));
     }
 
     Object constant() {

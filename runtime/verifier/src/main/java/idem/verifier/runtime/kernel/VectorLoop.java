@@ -17,27 +17,30 @@ import org.objectweb.asm.commons.Method;
  * Writes {@code int run(int count, captures...)}, which does as many whole vectors as fit in every array, and returns the
  * first lane that is left. So it never throws. An int is the same in all lanes, and stays a scalar.
  */
-final class VectorLoop extends LaneLoop {
-    private static final Type VECTOR = Type.getObjectType(PACKAGE + "Vector");
-    private static final Type LONGS = Type.getObjectType(PACKAGE + "LongVector");
-    private static final Type DOUBLES = Type.getObjectType(PACKAGE + "DoubleVector");
+sealed class VectorLoop extends LaneLoop permits VectorSum {
+    static final Type VECTOR = Type.getObjectType(PACKAGE + "Vector");
+    static final Type LONGS = Type.getObjectType(PACKAGE + "LongVector");
+    static final Type DOUBLES = Type.getObjectType(PACKAGE + "DoubleVector");
     private static final Type SPECIES = Type.getObjectType(PACKAGE + "VectorSpecies");
     private static final Type OPERATORS = Type.getObjectType(PACKAGE + "VectorOperators");
     private static final Type UNARY = Type.getObjectType(PACKAGE + "VectorOperators$Unary");
-    private static final Type BINARY = Type.getObjectType(PACKAGE + "VectorOperators$Binary");
+    static final Type BINARY = Type.getObjectType(PACKAGE + "VectorOperators$Binary");
     private static final int AVX_512_LANES = 8;
 
-    private final VectorUnit unit;
+    final VectorUnit unit;
 
     VectorLoop(Type[] captures, List<Step> steps, VectorUnit unit) {
-        super(unit.inside(), captures, steps);
+        this("Kernel", captures, steps, unit);
+    }
+
+    VectorLoop(String name, Type[] captures, List<Step> steps, VectorUnit unit) {
+        super(unit.inside(), name, captures, steps);
         this.unit = unit;
     }
 
     @Override
     void writeBody(GeneratorAdapter code) {
-        // Deep inside a caller, the JIT's limits on inlining would leave some vectors as objects.
-        code.visitAnnotation("Ljdk/internal/vm/annotation/DontInline;", true).visitEnd();
+        forbidInlining(code);
         Label done = code.newLabel();
         code.push(0);
         int lane = keepInt(code);
@@ -125,6 +128,11 @@ final class VectorLoop extends LaneLoop {
         };
     }
 
+    /** Deep inside a caller, the JIT's limits on inlining would leave some vectors as objects. */
+    static void forbidInlining(GeneratorAdapter code) {
+        code.visitAnnotation("Ljdk/internal/vm/annotation/DontInline;", true).visitEnd();
+    }
+
     private void applyOperator(GeneratorAdapter code, Step step) {
         Type[] operands = step.operation().operands();
         Type vector = holder(operands[0]);
@@ -173,7 +181,7 @@ final class VectorLoop extends LaneLoop {
         code.invokeVirtual(LONGS, method("lanewise", LONGS, BINARY, LONG_TYPE));
     }
 
-    private void loadOperator(GeneratorAdapter code, String name) {
+    final void loadOperator(GeneratorAdapter code, String name) {
         code.getStatic(OPERATORS, name, unit.typeOfOperator(name));
     }
 
@@ -185,7 +193,7 @@ final class VectorLoop extends LaneLoop {
         code.invokeVirtual(LONGS, method("reinterpretAsDoubles", DOUBLES));
     }
 
-    private static Method method(String name, Type result, Type... parameters) {
+    static Method method(String name, Type result, Type... parameters) {
         return new Method(name, result, parameters);
     }
 }
