@@ -117,6 +117,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
+- [finding-loops](finding-loops.md): how plain loops get into vectors with the same bits, polls and frames, and what comes next.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.

@@ -3,10 +3,15 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.rewrite.LoopVerdict.Scalar;
+import idem.verifier.suspension.LoopReport;
+import idem.verifier.suspension.Suspendable;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code idem check}. */
 @Command(name = "check", description = "Show that a program is deterministic, or say why it may not be.")
@@ -17,6 +22,9 @@ final class CheckCommand implements Runnable {
     @Mixin
     private JsonOption json = new JsonOption();
 
+    @Option(names = "--loops", description = "Say which loops nodes can run in vectors, and why not the others.")
+    private boolean listsLoops;
+
     @Override
     public void run() {
         long startNs = System.nanoTime();
@@ -25,6 +33,10 @@ final class CheckCommand implements Runnable {
         long edges = checked.objects().stream()
                 .mapToLong(object -> object.senders().length)
                 .sum();
+        List<LoopReport> loops = listsLoops ? Suspendable.loops(checked.classes()) : List.of();
+        if (listsLoops) {
+            json.add("loops", loops.stream().map(CheckCommand::toJson).toList(), "loops: " + loops.size());
+        }
         json.print(
                 String.format(
                         Locale.ROOT,
@@ -33,7 +45,7 @@ final class CheckCommand implements Runnable {
                         checked.objects().size(),
                         edges,
                         checked.classes().size(),
-                        seconds),
+                        seconds) + loops.stream().map(CheckCommand::toLine).collect(Collectors.joining()),
                 new Json()
                         .put("accepted", true)
                         .put("refusals", List.of())
@@ -42,5 +54,21 @@ final class CheckCommand implements Runnable {
                         .put("classes", checked.classes().size())
                         .put("seconds", seconds)
                         .put("warnings", RefusalReport.each(checked.warnings())));
+    }
+
+    private static String toLine(LoopReport loop) {
+        return "\n  " + loop.method() + " (" + loop.location() + "): "
+                + (loop.verdict() instanceof Scalar scalar
+                        ? "scalar, because " + scalar.reason()
+                        : "vectorized, wherever that proves faster");
+    }
+
+    private static Json toJson(LoopReport loop) {
+        String reason = loop.verdict() instanceof Scalar scalar ? scalar.reason() : null;
+        return new Json()
+                .put("method", loop.method())
+                .put("location", loop.location())
+                .put("vectorized", reason == null)
+                .put("reason", reason);
     }
 }

@@ -330,12 +330,24 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         String what = switch (instruction) {
             case MethodInsnNode call -> Method.shortName(call.owner) + "." + call.name;
             case FieldInsnNode field -> "the field " + Method.shortName(field.owner) + "." + field.name;
-            default -> "an operation";
+            default -> describe(instruction.getOpcode());
         };
         return unfit(
                 instruction,
                 "a kernel uses " + what + ", which has no exact and fast form in vectors",
                 "keep to the arithmetic on longs and doubles that Lanes.forEach lists, and do the rest outside it.");
+    }
+
+    private static String describe(int opcode) {
+        return switch (opcode) {
+            case Opcodes.IDIV, Opcodes.LDIV, Opcodes.IREM, Opcodes.LREM -> "a division of integers";
+            case Opcodes.IADD, Opcodes.ISUB, Opcodes.IMUL, Opcodes.IINC, Opcodes.INEG -> "arithmetic on ints";
+            case Opcodes.IAND, Opcodes.IOR, Opcodes.IXOR, Opcodes.ISHL, Opcodes.ISHR, Opcodes.IUSHR ->
+                "arithmetic on ints";
+            case Opcodes.L2I, Opcodes.D2I, Opcodes.D2L -> "a cast to an integer";
+            case Opcodes.I2F, Opcodes.L2F, Opcodes.D2F, Opcodes.F2D -> "a float";
+            default -> "an operation";
+        };
     }
 
     private Unfit tooLong() {

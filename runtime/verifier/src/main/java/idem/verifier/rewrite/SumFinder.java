@@ -70,6 +70,11 @@ final class SumFinder implements KernelTracer.Scope {
         // That was the counter. A test that lets it reach the bound only leaves one more turn to the loop.
         bound.removeFirst();
         for (AbstractInsnNode at = test; !at.equals(step); at = at.getNext()) {
+            int opcode = at.getOpcode();
+            if ((opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
+                    || (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE)) {
+                return new Scalar("it uses an array");
+            }
             noteVariable(at);
         }
         List<Integer> carried = inputs.keySet().stream().filter(written::contains).toList();

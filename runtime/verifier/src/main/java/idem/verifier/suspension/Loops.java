@@ -106,6 +106,42 @@ final class Loops {
         return checks;
     }
 
+    /** {@return those that close a loop} The guard of a handler jumps back too, but only once. */
+    List<JumpInsnNode> jumpsBack() {
+        return edges.stream()
+                .map(edge -> code.get(edge.from()))
+                .filter(JumpInsnNode.class::isInstance)
+                .map(JumpInsnNode.class::cast)
+                .filter(jump -> code.indexOf(jump.label) < code.indexOf(jump) && isReachedFromItsTarget(jump))
+                .toList();
+    }
+
+    /** {@return a clause that tells a user why a loop has no {@link Counter}, given that it has none} */
+    String whyNotCounted(JumpInsnNode back) {
+        var loop = new BackEdge(code.indexOf(back), code.indexOf(back.label));
+        if (!isInnermost(loop)) {
+            return "it has a loop inside it";
+        }
+        return isCounted(loop, _ -> true)
+                ? "it calls a method that may loop, or that needs more of the JDK than plain arithmetic"
+                : "it is not of the form for (int i = a; i < b; i++)";
+    }
+
+    private static boolean isReachedFromItsTarget(JumpInsnNode jump) {
+        Set<AbstractInsnNode> seen = new HashSet<>();
+        List<AbstractInsnNode> pending = new ArrayList<>(List.of(jump.label));
+        while (!pending.isEmpty()) {
+            AbstractInsnNode at = pending.removeLast();
+            if (seen.add(at)) {
+                pending.addAll(Instructions.jumpTargets(at));
+                if (Instructions.fallsThrough(at) && at.getNext() != null) {
+                    pending.add(at.getNext());
+                }
+            }
+        }
+        return seen.contains(jump);
+    }
+
     /** javac lets a {@code finally} handler cover its own first instructions. Those can't throw, so that is no loop. */
     private void addThrowingEdge(TryCatchBlockNode block) {
         int handler = code.indexOf(block.handler);

@@ -77,6 +77,11 @@ public final class Suspendable {
         }
     }
 
+    /** {@return which of the program's loops {@link #transform} would let run in vectors, and why not the others} */
+    public static List<LoopReport> loops(SortedMap<String, byte[]> program) {
+        return new Suspendable(program, Set.of()).plan.vectorized().report();
+    }
+
     private static void refuseReservedNames(String name, ClassNode type) {
         if (RESERVED_CLASSES.matcher(name).matches()) {
             throw refusal(RefusalCode.NOT_ALLOWED, name, "this name is Idem's own", "rename the class.");

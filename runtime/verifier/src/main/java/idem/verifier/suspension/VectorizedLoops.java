@@ -1,8 +1,13 @@
 package idem.verifier.suspension;
 
 import idem.verifier.classes.Method;
+import idem.verifier.rewrite.LoopVerdict;
+import idem.verifier.rewrite.LoopVerdict.Scalar;
 import idem.verifier.rewrite.SumLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -21,33 +26,52 @@ final class VectorizedLoops {
     private static final int MOST_LOOPS = 16;
 
     private final CallGraph graph;
-    private final Map<AbstractInsnNode, SumLoop> byJumpBack = new HashMap<>();
+    private final Map<AbstractInsnNode, LoopVerdict> byJumpBack = new HashMap<>();
 
+    /** It must see the methods before any is rewritten. */
     VectorizedLoops(CallGraph graph, Map<ProgramMethod, Loops.Checks> checks) {
         this.graph = graph;
-        checks.forEach(this::search);
+        checks.forEach((method, own) -> own.counters()
+                .forEach((back, counter) -> byJumpBack.put(back, judge(method, own, (JumpInsnNode) back, counter))));
     }
 
     @Nullable
     SumLoop endingAt(AbstractInsnNode jumpBack) {
-        return byJumpBack.get(jumpBack);
+        return byJumpBack.get(jumpBack) instanceof SumLoop sum ? sum : null;
     }
 
-    private void search(ProgramMethod method, Loops.Checks checks) {
-        if (method.isInitializer()
-                || method.code.instructions.size() > MOST_INSTRUCTIONS
-                || checks.counters().size() > MOST_LOOPS) {
-            return;
-        }
-        checks.counters().forEach((poll, counter) -> {
-            var back = (JumpInsnNode) poll;
-            // A poll for an outer loop or a recursion may be at the same head, and then happens in every turn.
-            if (counter.step() == 1 && !checks.polls().contains(Instructions.executable(back.label))) {
-                if (SumLoop.judge(new Method(method.owner, method.code), back, this::target) instanceof SumLoop sum) {
-                    byJumpBack.put(back, sum);
-                }
+    /** {@return every loop of the program, by class and then in the order of its code} */
+    List<LoopReport> report() {
+        List<LoopReport> report = new ArrayList<>();
+        for (ProgramMethod method : graph.methods()) {
+            Map<AbstractInsnNode, LoopVerdict> byHead = new HashMap<>();
+            var loops = new Loops(method.code);
+            for (JumpInsnNode back : loops.jumpsBack()) {
+                byHead.put(
+                        Instructions.executable(back.label),
+                        byJumpBack.getOrDefault(back, new Scalar(loops.whyNotCounted(back))));
             }
-        });
+            var named = new Method(method.owner, method.code);
+            byHead.entrySet().stream()
+                    .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(method.code.instructions::indexOf)))
+                    .forEach(loop ->
+                            report.add(new LoopReport(named.toString(), named.location(loop.getKey()), loop.getValue())));
+        }
+        return report;
+    }
+
+    private LoopVerdict judge(ProgramMethod method, Loops.Checks own, JumpInsnNode back, Loops.Counter counter) {
+        if (method.isInitializer()) {
+            return new Scalar("it is in a constructor or an initializer");
+        } else if (method.code.instructions.size() > MOST_INSTRUCTIONS
+                || own.counters().size() > MOST_LOOPS) {
+            return new Scalar("its method is too long");
+        } else if (counter.step() != 1) {
+            return new Scalar("its counter does not rise by 1");
+        } else if (own.polls().contains(Instructions.executable(back.label))) {
+            return new Scalar("it is the very start of an outer loop or of a recursive method");
+        }
+        return SumLoop.judge(new Method(method.owner, method.code), back, this::target);
     }
 
     private @Nullable Method target(MethodInsnNode call) {
@@ -56,7 +80,8 @@ final class VectorizedLoops {
             return null;
         }
         boolean isOnlyTarget = call.getOpcode() == Opcodes.INVOKESTATIC
-                || (call.getOpcode() == Opcodes.INVOKEVIRTUAL && graph.targets(call).size() == 1);
+                || (call.getOpcode() == Opcodes.INVOKEVIRTUAL
+                        && graph.targets(call).size() == 1);
         return isOnlyTarget ? new Method(called.owner, called.code) : null;
     }
 }

@@ -11,8 +11,9 @@ import org.objectweb.asm.Type;
  * @param lanes how many terms its vectors hold
  */
 record BlockSum(MethodHandle block, int lanes) {
-    private static final int BLOCK = Integer.getInteger("block", 128);
-    private static final boolean ORDERED = Boolean.getBoolean("ordered");
+    /** Smaller blocks cost more calls, and in larger ones each tie has more terms added one by one. */
+    private static final int BLOCK = 256;
+
     private static final long EXPONENT = 0x7FF0_0000_0000_0000L;
 
     /** Far from subnormals and from overflow. */
@@ -29,13 +30,13 @@ record BlockSum(MethodHandle block, int lanes) {
 
     /** @param count a multiple of the lanes, by which {@code first} does not overflow */
     double add(double start, int first, int count, long[] captures) throws Throwable {
-        double[] terms = new double[BLOCK];
+        double[] terms = new double[Math.min(BLOCK, count)];
         double sum = start;
         for (int done = 0; done < count; done += BLOCK) {
             int size = Math.min(BLOCK, count - done);
             double base = Double.longBitsToDouble(Double.doubleToRawLongBits(sum) & EXPONENT);
             double next = sum + (double) block.invokeExact(base, base * 0x1p-52, first + done, size, terms, captures);
-            if (!ORDERED && sum > LEAST_BASE && sum < GREATEST_BASE && next < base * MOST_GROWTH) {
+            if (sum > LEAST_BASE && sum < GREATEST_BASE && next < base * MOST_GROWTH) {
                 sum = next;
             } else {
                 for (int term = 0; term < size; term++) {

@@ -56,7 +56,6 @@ final class SumTrial {
                     race(call, race % LENGTHS.length, scalarNs, vectorNs);
                 }
                 verdicts.accept(fewestTurns(scalarNs, vectorNs));
-                if (Boolean.getBoolean("trace") && round % 10 == 0) System.err.println(round + " " + System.currentTimeMillis() % 100000 + Arrays.toString(scalarNs) + Arrays.toString(vectorNs));
                 LockSupport.parkNanos(round * PAUSE_STEP_NS);
             }
             return true;
