@@ -39,13 +39,14 @@ final class CheckCommand implements Runnable {
         }
         json.print(
                 String.format(
-                        Locale.ROOT,
-                        "%s is accepted (objects: %,d, edges: %,d, classes: %,d, checked in %.2f s)",
-                        program.name(),
-                        checked.objects().size(),
-                        edges,
-                        checked.classes().size(),
-                        seconds) + loops.stream().map(CheckCommand::toLine).collect(Collectors.joining()),
+                                Locale.ROOT,
+                                "%s is accepted (objects: %,d, edges: %,d, classes: %,d, checked in %.2f s)",
+                                program.name(),
+                                checked.objects().size(),
+                                edges,
+                                checked.classes().size(),
+                                seconds)
+                        + loops.stream().map(CheckCommand::toLine).collect(Collectors.joining()),
                 new Json()
                         .put("accepted", true)
                         .put("refusals", List.of())

@@ -42,13 +42,17 @@ class CheckCommandTest {
 
     @Test
     void loopsAreListedOnRequest(@TempDir Path input) {
-        assertThat(idem("generate", "small", "1", input.toString())).as(err.toString()).isZero();
-        assertThat(idem("check", "catloss", "--input", input.toString(), "--loops")).isZero();
+        assertThat(idem("generate", "small", "1", input.toString()))
+                .as(err.toString())
+                .isZero();
+        assertThat(idem("check", "catloss", "--input", input.toString(), "--loops"))
+                .isZero();
         assertThat(out.toString())
                 .containsPattern("\n  Sampler.meanDamage \\(Sampler.java:\\d+\\): vectorized")
                 .contains("): scalar, because it ");
 
-        assertThat(idem("check", "catloss", "--input", input.toString(), "--loops", "--json")).isZero();
+        assertThat(idem("check", "catloss", "--input", input.toString(), "--loops", "--json"))
+                .isZero();
         assertThat(out.toString()).containsPattern("\"Sampler.java:\\d+\",\"vectorized\":true");
     }
 

@@ -10,7 +10,22 @@ final class RandomSums {
     static final String CLASS = "programs.Sums";
 
     private static final List<String> DOUBLES = List.of(
-            "0.0", "-0.0", "0.5", "1.0", "3.0", "0.1", "-2.5", "0x1p-53", "0x1p-1060", "1e300", "x", "x", "y", "y", "scale", "ROOT");
+            "0.0",
+            "-0.0",
+            "0.5",
+            "1.0",
+            "3.0",
+            "0.1",
+            "-2.5",
+            "0x1p-53",
+            "0x1p-1060",
+            "1e300",
+            "x",
+            "x",
+            "y",
+            "y",
+            "scale",
+            "ROOT");
     private static final List<String> LONGS =
             List.of("1L", "-2L", "0xFFFFFFFFL", "0x9E3779B97F4A7C15L", "Long.MIN_VALUE", "a", "a", "(long) k");
 
@@ -34,8 +49,7 @@ final class RandomSums {
                     static double unit(long z) { return (mix(z) >>> 11) * 0x1p-53; }
                     double scaled(double value) { return value * scale; }
                 %s}
-                """
-                .formatted(
+                """.formatted(
                         IntStream.range(0, loops)
                                 .mapToObj(number -> "sum" + number + "(0, 0, 0, 0, 0, 0, 0);")
                                 .collect(Collectors.joining(" ")),
@@ -54,8 +68,7 @@ final class RandomSums {
                         %s
                         return sum + " " + i + " " + last;
                     }
-                """
-                .formatted(number, loop.formatted(term(number)));
+                """.formatted(number, loop.formatted(term(number)));
     }
 
     /** A random term is seldom positive and tame for long, and only such terms are added in vectors. */
@@ -79,7 +92,9 @@ final class RandomSums {
         return switch (random.nextInt(8)) {
             case 0, 1, 2 -> either("(%s " + pick(List.of("+", "-", "*", "/")) + " %s)", first, second);
             case 3 -> either(pick(List.of("Math.min(%s, %s)", "Math.max(%s, %s)")), first, second);
-            case 4 -> pick(List.of("Math.sqrt(%s)", "Math.abs(%s)", "(- %s)", "scaled(%s)")).formatted(first);
+            case 4 ->
+                pick(List.of("Math.sqrt(%s)", "Math.abs(%s)", "(- %s)", "scaled(%s)"))
+                        .formatted(first);
             case 5 -> "Double.longBitsToDouble(%s)".formatted(whole(depth - 1, varies));
             default -> "(double) " + whole(depth - 1, varies);
         };

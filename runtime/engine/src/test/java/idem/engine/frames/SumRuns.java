@@ -23,8 +23,21 @@ final class SumRuns {
 
     private static final int CALLS = 120;
     private static final double[] AWKWARD = {
-        0.0, -0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.MIN_VALUE, Double.MIN_NORMAL,
-        Double.MAX_VALUE, 0x1p1010, 0x1p-900, 0x1p900, -1, -0x1p60, Math.nextDown(0x1p40), 0x1.fffffp52
+        0.0,
+        -0.0,
+        Double.NaN,
+        Double.POSITIVE_INFINITY,
+        Double.NEGATIVE_INFINITY,
+        Double.MIN_VALUE,
+        Double.MIN_NORMAL,
+        Double.MAX_VALUE,
+        0x1p1010,
+        0x1p-900,
+        0x1p900,
+        -1,
+        -0x1p60,
+        Math.nextDown(0x1p40),
+        0x1.fffffp52
     };
 
     /** Loops poll at these counters, the last of which is the last before overflow. */
@@ -43,7 +56,8 @@ final class SumRuns {
         Map<String, byte[]> plain = Map.of(RandomSums.CLASS, Files.readAllBytes(Path.of(arguments[0])));
         var program = new LoadedProgram(
                 Boolean.parseBoolean(arguments[3])
-                        ? Suspendable.transform(CodeCheck.check(RandomSums.CLASS, plain::get).classes())
+                        ? Suspendable.transform(
+                                CodeCheck.check(RandomSums.CLASS, plain::get).classes())
                         : new TreeMap<>(plain));
         var runs = new SumRuns(Long.parseLong(arguments[1]), program);
         for (int loop = 0; loop < Integer.parseInt(arguments[2]); loop++) {

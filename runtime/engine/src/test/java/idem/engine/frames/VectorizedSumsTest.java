@@ -41,7 +41,9 @@ class VectorizedSumsTest {
         plain = run(false, OptimizingCompiler.OPTION_WITHOUT);
         withoutVectors = run(true, OptimizingCompiler.OPTION_WITHOUT);
         assertThat(compiledKernels()).isZero();
-        assertThat(withoutVectors).filteredOn(line -> line.startsWith(SumRuns.FRAME)).hasSizeGreaterThan(LOOPS);
+        assertThat(withoutVectors)
+                .filteredOn(line -> line.startsWith(SumRuns.FRAME))
+                .hasSizeGreaterThan(LOOPS);
     }
 
     @ParameterizedTest
@@ -49,7 +51,8 @@ class VectorizedSumsTest {
     void everyWidthGivesTheSameResultsAndFrames(String machine, boolean isWide) throws Exception {
         List<String> lines = run(true, machine);
 
-        assertSame(lines.stream().filter(line -> !line.startsWith(SumRuns.FRAME)).toList(), plain);
+        assertSame(
+                lines.stream().filter(line -> !line.startsWith(SumRuns.FRAME)).toList(), plain);
         assertSame(lines, withoutVectors);
         if (hasAvx2()) {
             // Loops with the same steps share a kernel, as the first quarter do.

@@ -259,7 +259,8 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
     @Override
     public Symbol naryOperation(AbstractInsnNode instruction, List<? extends Symbol> values) {
         Method called = instruction instanceof MethodInsnNode call ? scope.target(call) : null;
-        return called != null && (called.is(Opcodes.ACC_STATIC) || values.getFirst().equals(THIS))
+        return called != null
+                        && (called.is(Opcodes.ACC_STATIC) || values.getFirst().equals(THIS))
                 ? run(called, values)
                 : apply(instruction, values);
     }

@@ -77,7 +77,8 @@ final class SumFinder implements KernelTracer.Scope {
             }
             noteVariable(at);
         }
-        List<Integer> carried = inputs.keySet().stream().filter(written::contains).toList();
+        List<Integer> carried =
+                inputs.keySet().stream().filter(written::contains).toList();
         if (carried.size() != 1 || !input(carried.getFirst()).type().equals(Type.DOUBLE_TYPE)) {
             return new Scalar(
                     carried.size() > 1

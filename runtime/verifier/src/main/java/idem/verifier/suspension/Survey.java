@@ -38,7 +38,12 @@ final class Survey {
             }
             boolean reachable = frame.stack != null;
             if (reachable && plan.polls(method).contains(instruction)) {
-                addSite(Site.Kind.POLL, at, 0, plan.counterOf(method, instruction), plan.vectorized().endingAt(instruction));
+                addSite(
+                        Site.Kind.POLL,
+                        at,
+                        0,
+                        plan.counterOf(method, instruction),
+                        plan.vectorized().endingAt(instruction));
             }
             if (reachable && instruction instanceof MethodInsnNode call) {
                 addCall(call, at, plan);
@@ -79,7 +84,8 @@ final class Survey {
         }
     }
 
-    private void addSite(Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter, @Nullable SumLoop sum) {
+    private void addSite(
+            Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter, @Nullable SumLoop sum) {
         List<Value> stack = Value.of(frame.stack.subList(0, frame.stack.size() - consumedSlots));
         List<Value> locals = Value.of(frame.locals);
         locals.removeIf(local -> !liveness.isLiveBefore(at, local.slot()));

@@ -54,8 +54,8 @@ final class VectorizedLoops {
             var named = new Method(method.owner, method.code);
             byHead.entrySet().stream()
                     .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(method.code.instructions::indexOf)))
-                    .forEach(loop ->
-                            report.add(new LoopReport(named.toString(), named.location(loop.getKey()), loop.getValue())));
+                    .forEach(loop -> report.add(
+                            new LoopReport(named.toString(), named.location(loop.getKey()), loop.getValue())));
         }
         return report;
     }

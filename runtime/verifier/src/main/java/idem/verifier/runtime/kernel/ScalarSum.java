@@ -12,7 +12,8 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * for the program's own loop in a {@link SumTrial}.
  */
 final class ScalarSum extends ScalarLoop {
-    static final MethodType TYPE = MethodType.methodType(double.class, double.class, int.class, int.class, long[].class);
+    static final MethodType TYPE =
+            MethodType.methodType(double.class, double.class, int.class, int.class, long[].class);
 
     ScalarSum(Lookup home, Type[] captures, List<Step> steps) {
         super(home, VectorSum.CLASS, captures, steps);

@@ -91,7 +91,7 @@ public final class SumKernel {
             return turns & -Objects.requireNonNull(vectors).lanes();
         } else if (isCounting) {
             work += (long) turns * steps.size();
-            return work >= WORK_BEFORE_TRIAL << 3 * trials ? 0 : NONE;
+            return work >= (WORK_BEFORE_TRIAL << (3 * trials)) ? 0 : NONE;
         }
         return NONE;
     }
