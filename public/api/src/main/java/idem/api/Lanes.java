@@ -20,9 +20,10 @@ public final class Lanes {
      * loop, and indexes arrays only by its lane. It may use:
      *
      * <ul>
-     *   <li>on longs, {@code + - * & | ^ ~ << >> >>>}, and {@code Math.min} and {@code max};
+     *   <li>on longs and ints, {@code + - * & | ^ ~ << >> >>>}, and {@code Math.min} and {@code max}, where a shift's count is a
+     *       literal, or for a long also a captured int;
      *   <li>on doubles, {@code + - * /}, and {@code Math.min}, {@code max}, {@code abs} and {@code sqrt};
-     *   <li>conversions from int to long and from either to double, and {@code Double.longBitsToDouble};
+     *   <li>casts between integer types and to double, and {@code Double.longBitsToDouble};
      *   <li>the program's static methods that keep to the same rules.
      * </ul>
      */

@@ -67,13 +67,20 @@ class FoundLoopsTest {
             for (int i = 0; i < n; i++) sum += shape(i);                  | Model.shape
             for (int i = 0; i < n; i++) sum += checked(i);                | it calls a method
             for (int i = 0; i < n; i++) sum += Math.exp(i);               | it calls a method
-            for (int i = 0; i < n; i++) { if (i > a) break; sum += i; }   | a branch
+            for (int i = 0; i < n; i++) { if (i > a) break; sum += i; }   | it may end early
+            for (int i = 0; i < n; i++) { if (i > a) return 0; sum += i; } | it may end early
+            for (int i = 0; i < n; i++) { if (i > a) second = i; sum += i; } | more than one variable
+            for (int i = 0; i < n; i++) { sum += second; second = i; }    | more than one variable
+            for (int i = 0; i < n; i++) if (sum < 9) sum += i;            | depends on the sum
+            for (int i = 0; i < n; i++) sum = i > a ? sum + i : 0;        | not to add one term
+            for (int i = 0; i < n; i++) sum += other == null ? i : 1;     | a test of something other
+            Model m = this, t; for (int i = 0; i < n; i++) { t = m; m = other; other = t; sum += i; } | an object
             for (int i = 0; i < n; i++) sum += sum * i;                   | depends on the sum
             for (int i = 0; i < n; i++) sum = sum * i;                    | not to add one term
             for (int i = 0; i < n; i++) sum = sum + i + a;                | not to add one term
             for (int i = 0; i < n; i++) sum += a;                         | does not depend on its counter
             for (int i = 0; i < n; i++) { sum += i; second += i; }        | more than one variable
-            for (int i = 0; i < n; i++) { sum += i; n--; }                | more than one variable
+            for (int i = 0; i < n; i++) { sum += i; a--; }                | more than one variable
             for (int i = 0; i < n; i++) { sum += i; n = 7; }              | its bound
             for (int i = 0; i < values.length; i++) sum += i;             | its bound
             for (int i = 0; i < n; i++) a += i;                           | a local variable of type double

@@ -47,6 +47,12 @@ final class RandomSums {
                         return z ^ z >>> 31;
                     }
                     static double unit(long z) { return (mix(z) >>> 11) * 0x1p-53; }
+                    static double layer(double loss, double low, double high) {
+                        if (loss <= low) return 0;
+                        double paid = loss - low;
+                        if (paid > high) paid = high;
+                        return paid;
+                    }
                     double scaled(double value) { return value * scale; }
                 %s}
                 """.formatted(
@@ -59,6 +65,9 @@ final class RandomSums {
     private String method(int number) {
         String loop = pick(List.of(
                 "for (; i < to; i++) sum += %s;",
+                "for (; i < to; i++) sum += %s;",
+                "for (; i < to; i++) { if (" + test(1) + ") continue; sum += %s; }",
+                "for (; i < to; i++) if (" + test(1) + ") sum += %s; else { double less = y; sum -= less; }",
                 "for (; i < to; i++) { last = %s; sum = last + sum; }",
                 "for (; i <= to - 1; i++) sum += %s;",
                 "try { while (i < to) { sum += %s; i++; } } catch (RuntimeException e) { return e.toString(); }"));
@@ -89,13 +98,16 @@ final class RandomSums {
         }
         String first = real(depth - 1, varies);
         String second = real(random.nextInt(depth), random.nextBoolean());
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(11)) {
             case 0, 1, 2 -> either("(%s " + pick(List.of("+", "-", "*", "/")) + " %s)", first, second);
             case 3 -> either(pick(List.of("Math.min(%s, %s)", "Math.max(%s, %s)")), first, second);
             case 4 ->
                 pick(List.of("Math.sqrt(%s)", "Math.abs(%s)", "(- %s)", "scaled(%s)"))
                         .formatted(first);
             case 5 -> "Double.longBitsToDouble(%s)".formatted(whole(depth - 1, varies));
+            case 6 -> either("(" + test(depth - 1) + " ? %s : %s)", first, second);
+            case 7 -> either("layer(%s, %s, y)", first, second);
+            case 8 -> "(double) " + small(depth, varies);
             default -> "(double) " + whole(depth - 1, varies);
         };
     }
@@ -106,12 +118,44 @@ final class RandomSums {
         }
         String first = whole(depth - 1, varies);
         String second = whole(random.nextInt(depth), random.nextBoolean());
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(8)) {
+            case 6 -> either("(" + test(depth - 1) + " ? %s : %s)", first, second);
+            case 7 -> "(long) " + small(depth, varies);
             case 0, 1, 2 -> either("(%s " + pick(List.of("+", "-", "*", "*", "&", "|", "^")) + " %s)", first, second);
             case 3 -> either(pick(List.of("Math.min(%s, %s)", "Math.max(%s, %s)")), first, second);
             case 4 -> pick(List.of("(- %s)", "(~ %s)", "mix(%s)")).formatted(first);
             default ->
                 "(%s %s %s)".formatted(first, pick(List.of("<<", ">>", ">>>")), pick(List.of("k", "3", "32", "63")));
+        };
+    }
+
+    private String small(int depth, boolean varies) {
+        if (depth == 0) {
+            return varies ? pick(List.of("i", "(int) mix(i)")) : pick(List.of("k", "3", "-2", "0x7FFFFFFF", "(int) a"));
+        }
+        String first = small(depth - 1, varies);
+        String second = small(random.nextInt(depth), random.nextBoolean());
+        return switch (random.nextInt(7)) {
+            case 0, 1, 2 -> either("(%s " + pick(List.of("+", "-", "*", "*", "&", "|", "^")) + " %s)", first, second);
+            case 3 -> either(pick(List.of("Math.min(%s, %s)", "Math.max(%s, %s)")), first, second);
+            case 4 -> pick(List.of("(- %s)", "(byte) %s", "(short) %s", "(int) (char) %s")).formatted(first);
+            case 5 -> either("(" + test(0) + " ? %s : %s)", first, second);
+            default -> "(%s %s %d)".formatted(first, pick(List.of("<<", ">>", ">>>")), random.nextInt(-1, 34));
+        };
+    }
+
+    private String test(int depth) {
+        String form = "%s " + pick(List.of("<", "<=", ">", ">=", "==", "!=")) + " %s";
+        int inner = Math.min(depth, 1);
+        return switch (random.nextInt(depth == 0 ? 5 : 8)) {
+            case 0 -> either(form, real(inner, true), real(0, false));
+            // These are often equal, and often NaN.
+            case 1 -> either(form, "Math.sqrt((i & 7) - 2)", pick(List.of("0.0", "1.0", "x")));
+            case 2 -> either(form, whole(inner, true), whole(0, random.nextBoolean()));
+            case 3 -> either(form, small(inner, true), small(0, random.nextBoolean()));
+            case 4 -> either(form, "(i & 3)", pick(List.of("0", "1", "2L")));
+            case 5 -> "!(" + test(depth - 1) + ")";
+            default -> either("(%s " + pick(List.of("&&", "||")) + " %s)", test(depth - 1), test(depth - 1));
         };
     }
 

@@ -1,5 +1,11 @@
 package idem.verifier.rewrite;
 
+import static idem.verifier.rewrite.Symbol.INT_ZERO;
+import static idem.verifier.rewrite.Symbol.LANE;
+import static idem.verifier.rewrite.Symbol.LONG_ZERO;
+import static idem.verifier.rewrite.Symbol.THIS;
+import static idem.verifier.rewrite.Symbol.UNSET;
+
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
@@ -7,7 +13,6 @@ import idem.verifier.classes.Site;
 import idem.verifier.runtime.kernel.Operation;
 import idem.verifier.runtime.kernel.Step;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +25,6 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnList;
-import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -28,34 +32,23 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.Interpreter;
-import org.objectweb.asm.tree.analysis.Value;
 
-/** Runs a kernel and the static methods that it calls on symbols, and so finds the one list of steps that every lane takes. */
-final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
-    /** The JIT must inline dozens of methods for each step, and leaves vectors as objects if it runs out of room. */
-    private static final int MOST_STEPS = 200;
+/** Runs a kernel and the methods that it calls on symbols, and so finds the one list of steps that every lane takes. */
+final class KernelTracer extends Interpreter<Symbol> {
+    /** Of calls and of ways through branches. */
+    private static final int MOST_PATHS = 1000;
 
-    private static final int MOST_CALLS = 1000;
     private static final Set<String> CAPTURED_TYPES = Set.of("I", "J", "D", "[J", "[D");
-
-    static final Symbol LANE = new Symbol(-1, Type.INT_TYPE);
-
-    /** The lambda, or the object whose method has the loop. */
-    static final Symbol THIS = new Symbol(-2, Type.getType(Object.class));
-
-    static final Symbol UNSET = new Symbol(-3, Type.getType(Object.class));
-
-    /** What {@link OpaqueOperands} adds. The loops that are written from the steps have their own remedy. */
-    private static final Symbol INT_ZERO = new Symbol(-4, Type.INT_TYPE);
-
-    private static final Symbol LONG_ZERO = new Symbol(-5, Type.LONG_TYPE);
 
     /** What a kernel can see around it. */
     interface Scope {
         /** {@return how many numbers are kept for captures} */
         int captures();
 
-        /** {@return the capture that holds a static field, or a field of {@link #THIS}, or null if none can} */
+        /** {@return whether it may branch} Both ways are then run in every lane, so it must not be given an array. */
+        boolean allowsBranches();
+
+        /** {@return the capture that holds a static field, or a field of {@link Symbol#THIS}, or null if none can} */
         @Nullable
         Symbol capture(FieldInsnNode read);
 
@@ -68,6 +61,11 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         @Override
         public int captures() {
             return fields.size();
+        }
+
+        @Override
+        public boolean allowsBranches() {
+            return false;
         }
 
         @Override
@@ -85,17 +83,9 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     private final Site start;
     private final Scope scope;
-    private final List<Step> steps = new ArrayList<>();
+    private final KernelSteps steps;
     private final Deque<Method> running = new ArrayDeque<>();
-    private int calls;
-
-    /** A value of the kernel, numbered as in {@link Step}. */
-    record Symbol(int number, Type type) implements Value {
-        @Override
-        public int getSize() {
-            return Math.max(1, type.getSize());
-        }
-    }
+    private int paths;
 
     /** Says why a kernel is refused. */
     static final class Unfit extends RuntimeException {
@@ -115,6 +105,7 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         super(Opcodes.ASM9);
         this.start = start;
         this.scope = scope;
+        this.steps = new KernelSteps(scope.captures(), this::tooLong);
     }
 
     /** Traces the method of a lambda's class, or throws {@link Unfit}. */
@@ -129,11 +120,10 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         }
         var tracer = new KernelTracer(forEach, new Lambda(kernel.owner().fields, hierarchy));
         tracer.run(kernel, List.of(THIS, LANE));
-        return tracer.steps;
+        return tracer.steps.all();
     }
 
-    /** {@return the steps so far} The first has the number after the captures'. */
-    List<Step> steps() {
+    KernelSteps steps() {
         return steps;
     }
 
@@ -163,35 +153,71 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
     /**
      * Runs a method's code on a frame, which it changes.
      *
-     * @param end the instruction in front of which to stop, or null to run until the method returns
+     * @param end the instruction in front of which to stop, which no jump or return may pass, or null to run until the method returns
      * @return what the method returned, or null if it came to {@code end}
      */
     @Nullable
     Symbol run(Method method, Frame<Symbol> frame, AbstractInsnNode first, @Nullable AbstractInsnNode end) {
-        if (running.contains(method) || ++calls > MOST_CALLS) {
+        if (running.contains(method)) {
             throw tooLong();
         }
         running.push(method);
         try {
-            for (AbstractInsnNode instruction = first;
-                    !Objects.equals(instruction, end);
-                    instruction = instruction.getNext()) {
-                int opcode = instruction.getOpcode();
-                if (instruction instanceof JumpInsnNode
-                        || (end == null && !method.node().tryCatchBlocks.isEmpty())) {
-                    throw branches(instruction);
-                } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
-                    return opcode == Opcodes.RETURN ? UNSET : frame.pop();
-                } else if (opcode >= 0) {
-                    frame.execute(instruction, this);
-                }
+            if (end == null && !method.node().tryCatchBlocks.isEmpty()) {
+                throw branches(first, "a handler");
             }
+            return follow(method.node().instructions, frame, first, end);
         } catch (AnalyzerException e) {
             throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
         } finally {
             running.pop();
         }
+    }
+
+    private @Nullable Symbol follow(
+            InsnList code, Frame<Symbol> frame, AbstractInsnNode first, @Nullable AbstractInsnNode end)
+            throws AnalyzerException {
+        if (++paths > MOST_PATHS) {
+            throw tooLong();
+        }
+        AbstractInsnNode at = first;
+        while (!Objects.equals(at, end)) {
+            int opcode = at.getOpcode();
+            if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
+                return opcode == Opcodes.RETURN ? UNSET : frame.pop();
+            } else if (!(at instanceof JumpInsnNode jump)) {
+                // The jump that follows a comparison takes its operands.
+                if (opcode >= 0 && !(Branch.isComparison(at) && isTestOfOneInt(at.getNext()))) {
+                    frame.execute(at, this);
+                }
+                at = at.getNext();
+            } else if (!scope.allowsBranches()) {
+                throw branches(jump, "a branch or a loop");
+            } else if (code.indexOf(jump.label) < code.indexOf(jump)) {
+                throw branches(jump, "a loop inside it");
+            } else if (opcode == Opcodes.GOTO) {
+                at = jump.label;
+            } else {
+                Branch branch = Branch.pop(jump, frame, steps);
+                if (branch == null) {
+                    throw branches(jump, "a test of something other than ints, longs and doubles");
+                }
+                AbstractInsnNode join = Branch.joinOf(jump, code);
+                var jumped = new Frame<>(frame);
+                Symbol ifJumped = follow(code, jumped, jump.label, join);
+                Symbol otherwise = follow(code, frame, jump.getNext(), join);
+                if (join == null) {
+                    return branch.select(Objects.requireNonNull(ifJumped), Objects.requireNonNull(otherwise));
+                }
+                branch.merge(jumped, frame);
+                at = join;
+            }
+        }
         return null;
+    }
+
+    private static boolean isTestOfOneInt(AbstractInsnNode instruction) {
+        return instruction.getOpcode() >= Opcodes.IFEQ && instruction.getOpcode() <= Opcodes.IFLE;
     }
 
     @Override
@@ -217,9 +243,9 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
             }
         };
         return switch (constant) {
-            case Integer value -> add(Operation.INT_CONSTANT, value, 0);
-            case Long value -> add(Operation.LONG_CONSTANT, value, 0);
-            case Double value -> add(Operation.DOUBLE_CONSTANT, Double.doubleToLongBits(value), 0);
+            case Integer value -> steps.intConstant(value);
+            case Long value -> steps.longConstant(value);
+            case Double value -> steps.doubleConstant(value);
             default -> throw unknown(instruction);
         };
     }
@@ -228,10 +254,6 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
     public Symbol unaryOperation(AbstractInsnNode instruction, Symbol value) {
         if (value.equals(THIS) && instruction.getOpcode() == Opcodes.GETFIELD) {
             return capture((FieldInsnNode) instruction);
-        } else if (instruction.getOpcode() == Opcodes.I2D) {
-            return add(Operation.LONG_TO_DOUBLE, unaryOperation(new InsnNode(Opcodes.I2L), value).number, 0);
-        } else if (instruction.getOpcode() == Opcodes.I2L && value.equals(LANE)) {
-            return add(Operation.LANE, 0, 0);
         }
         return apply(instruction, List.of(value));
     }
@@ -241,9 +263,7 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         if ((second.equals(INT_ZERO) && instruction.getOpcode() == Opcodes.IADD)
                 || (second.equals(LONG_ZERO) && instruction.getOpcode() == Opcodes.LADD)) {
             return first;
-        } else if (instruction.getOpcode() >= Opcodes.LCMP && instruction.getOpcode() <= Opcodes.DCMPG) {
-            throw branches(instruction);
-        } else if (first.type.getSort() == Type.ARRAY) {
+        } else if (first.type().getSort() == Type.ARRAY) {
             requireLane(instruction, second);
             return apply(instruction, List.of(first));
         }
@@ -285,22 +305,18 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     /** The types are checked here, since the JVM does not verify the vector loop. */
     private Symbol apply(AbstractInsnNode instruction, List<? extends Symbol> operands) {
+        Symbol ofInts = new IntSteps(steps).apply(instruction, operands);
+        if (ofInts != null) {
+            return ofInts;
+        }
         List<Type> types = operands.stream().map(Symbol::type).toList();
         Operation operation = Stream.of(Operation.values())
                 .filter(known ->
                         known.matches(instruction) && List.of(known.operands()).equals(types))
-                .filter(_ -> operands.stream().allMatch(operand -> operand.number() >= 0))
+                .filter(_ -> operands.stream().allMatch(operand -> operand.number() >= 0 && !operand.isWidened()))
                 .findFirst()
                 .orElseThrow(() -> unknown(instruction));
-        return add(operation, operands.getFirst().number(), operands.getLast().number());
-    }
-
-    private Symbol add(Operation operation, long first, int second) {
-        if (steps.size() == MOST_STEPS) {
-            throw tooLong();
-        }
-        steps.add(new Step(operation, first, second));
-        return new Symbol(scope.captures() + steps.size() - 1, operation.result());
+        return steps.add(operation, operands.toArray(Symbol[]::new));
     }
 
     private Symbol capture(FieldInsnNode read) {
@@ -320,10 +336,10 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         }
     }
 
-    private Unfit branches(AbstractInsnNode instruction) {
+    private Unfit branches(AbstractInsnNode instruction, String what) {
         return unfit(
                 instruction,
-                "a kernel has a branch, a loop or a handler",
+                "a kernel has " + what,
                 "use Math.min and Math.max, and put loops around the call of Lanes.forEach.");
     }
 
@@ -336,16 +352,16 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         return unfit(
                 instruction,
                 "a kernel uses " + what + ", which has no exact and fast form in vectors",
-                "keep to the arithmetic on longs and doubles that Lanes.forEach lists, and do the rest outside it.");
+                "keep to the arithmetic that Lanes.forEach lists, and do the rest outside it.");
     }
 
     private static String describe(int opcode) {
         return switch (opcode) {
             case Opcodes.IDIV, Opcodes.LDIV, Opcodes.IREM, Opcodes.LREM -> "a division of integers";
-            case Opcodes.IADD, Opcodes.ISUB, Opcodes.IMUL, Opcodes.IINC, Opcodes.INEG -> "arithmetic on ints";
-            case Opcodes.IAND, Opcodes.IOR, Opcodes.IXOR, Opcodes.ISHL, Opcodes.ISHR, Opcodes.IUSHR ->
-                "arithmetic on ints";
-            case Opcodes.L2I, Opcodes.D2I, Opcodes.D2L -> "a cast to an integer";
+            case Opcodes.ISHL, Opcodes.ISHR, Opcodes.IUSHR, Opcodes.LSHL, Opcodes.LSHR, Opcodes.LUSHR ->
+                "a shift by a computed count";
+            case Opcodes.D2I, Opcodes.D2L -> "a cast from double to an integer";
+            case Opcodes.TABLESWITCH, Opcodes.LOOKUPSWITCH -> "a switch";
             case Opcodes.I2F, Opcodes.L2F, Opcodes.D2F, Opcodes.F2D -> "a float";
             default -> "an operation";
         };
@@ -354,7 +370,7 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
     private Unfit tooLong() {
         return new Unfit(
                 start,
-                "the kernel is recursive, or has more than " + MOST_STEPS + " operations and constants",
+                "the kernel is recursive, or has more than " + KernelSteps.MOST + " operations and constants",
                 "split it into several, which pass their values in arrays.");
     }
 

@@ -2,7 +2,6 @@ package idem.verifier.rewrite;
 
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
-import idem.verifier.rewrite.KernelTracer.Symbol;
 import idem.verifier.rewrite.LoopVerdict.Scalar;
 import idem.verifier.rewrite.SumLoop.Capture;
 import idem.verifier.runtime.kernel.Operation;
@@ -16,14 +15,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -36,8 +36,9 @@ import org.objectweb.asm.tree.analysis.Frame;
  */
 final class SumFinder implements KernelTracer.Scope {
     private static final int MOST_CAPTURES = 32;
-    private static final Map<Integer, Type> TYPE_OF_LOAD =
-            Map.of(Opcodes.ILOAD, Type.INT_TYPE, Opcodes.LLOAD, Type.LONG_TYPE, Opcodes.DLOAD, Type.DOUBLE_TYPE);
+    private static final Scalar NO_SUM = new Scalar("it does not add to a local variable of type double");
+    private static final Map<Object, Type> NUMBERS =
+            Map.of(Opcodes.INTEGER, Type.INT_TYPE, Opcodes.LONG, Type.LONG_TYPE, Opcodes.DOUBLE, Type.DOUBLE_TYPE);
 
     private final Method method;
     private final JumpInsnNode back;
@@ -46,10 +47,10 @@ final class SumFinder implements KernelTracer.Scope {
     private final List<Capture> captures = new ArrayList<>();
     private final Map<String, Symbol> fields = new HashMap<>();
 
-    /** The slots that a turn writes, with both of a long or a double. */
+    /** The slots that a turn may write. */
     private final Set<Integer> written = new HashSet<>();
 
-    /** The variables that a turn reads before it writes them, by slot. */
+    /** By slot, the numbers that a turn names and that are set when it begins. */
     private final SortedMap<Integer, Symbol> inputs = new TreeMap<>();
 
     SumFinder(Method method, JumpInsnNode back, Function<MethodInsnNode, @Nullable Method> targets) {
@@ -61,39 +62,41 @@ final class SumFinder implements KernelTracer.Scope {
 
     LoopVerdict judge() {
         List<AbstractInsnNode> bound = new ArrayList<>();
+        Map<Integer, Type> variables = Map.of();
         AbstractInsnNode test = back.label;
         for (; !(test instanceof JumpInsnNode); test = test.getNext()) {
-            if (test.getOpcode() >= 0 && test.getOpcode() != Opcodes.SWAP) {
+            if (test instanceof FrameNode frame && bound.isEmpty()) {
+                variables = numbersIn(frame);
+            } else if (test.getOpcode() >= 0 && test.getOpcode() != Opcodes.SWAP) {
                 bound.add(test);
             }
         }
         // That was the counter. A test that lets it reach the bound only leaves one more turn to the loop.
         bound.removeFirst();
-        for (AbstractInsnNode at = test; !at.equals(step); at = at.getNext()) {
-            int opcode = at.getOpcode();
-            if ((opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
-                    || (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE)) {
-                return new Scalar("it uses an array");
+        for (AbstractInsnNode at = test.getNext(); !at.equals(step); at = at.getNext()) {
+            String obstacle = obstacleIn(at);
+            if (obstacle != null) {
+                return new Scalar(obstacle);
             }
-            noteVariable(at);
+            noteVariable(at, variables);
         }
-        List<Integer> carried =
-                inputs.keySet().stream().filter(written::contains).toList();
-        if (carried.size() != 1 || !input(carried.getFirst()).type().equals(Type.DOUBLE_TYPE)) {
-            return new Scalar(
-                    carried.size() > 1
-                            ? "it carries more than one variable from turn to turn"
-                            : "it does not add to a local variable of type double");
+        if (written.stream().noneMatch(slot -> input(slot).is(Type.DOUBLE_TYPE))) {
+            return NO_SUM;
         } else if (captures.size() > MOST_CAPTURES) {
-            return new Scalar("it reads more than " + MOST_CAPTURES + " variables");
+            return new Scalar("it uses more than " + MOST_CAPTURES + " variables");
         } else if (!bound.stream().allMatch(this::isFixed)) {
             return new Scalar("its bound is not made of variables and fields that stay the same");
         }
         try {
-            return trace(test, carried.getFirst(), bound);
+            return trace(test, bound);
         } catch (KernelTracer.Unfit unfit) {
             return new Scalar(unfit.problem.replaceFirst("^(a|the) kernel", "it") + " (" + unfit.site.location() + ")");
         }
+    }
+
+    @Override
+    public boolean allowsBranches() {
+        return true;
     }
 
     @Override
@@ -117,27 +120,46 @@ final class SumFinder implements KernelTracer.Scope {
         return targets.apply(call);
     }
 
-    private LoopVerdict trace(AbstractInsnNode test, int sum, List<AbstractInsnNode> bound) {
+    private @Nullable String obstacleIn(AbstractInsnNode instruction) {
+        int opcode = instruction.getOpcode();
+        InsnList code = method.node().instructions;
+        if ((opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
+                || (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE)) {
+            return "it uses an array";
+        } else if (opcode == Opcodes.ASTORE || opcode == Opcodes.FSTORE) {
+            // The tracer can't tell such values apart, so it would not see them pass from turn to turn.
+            return "it sets a variable that holds a float or an object";
+        } else if ((opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN)
+                || (instruction instanceof JumpInsnNode jump && code.indexOf(jump.label) > code.indexOf(step))) {
+            return "it may end early";
+        }
+        return null;
+    }
+
+    private LoopVerdict trace(AbstractInsnNode test, List<AbstractInsnNode> bound) {
         Frame<Symbol> frame = KernelTracer.emptyFrame(method);
         inputs.forEach(frame::setLocal);
-        frame.setLocal(step.var, KernelTracer.LANE);
+        frame.setLocal(step.var, Symbol.LANE);
         if (keepsThis()) {
-            frame.setLocal(0, KernelTracer.THIS);
+            frame.setLocal(0, Symbol.THIS);
         }
         var tracer = new KernelTracer(new Site(method, test), this);
-        if (tracer.run(method, frame, test.getNext(), step) != null) {
-            return new Scalar("it returns");
+        tracer.run(method, frame, test.getNext(), step);
+        KernelSteps steps = tracer.steps();
+
+        List<Integer> carried = carriedSlots(frame, steps);
+        if (carried.size() > 1) {
+            return new Scalar("it carries more than one variable from turn to turn");
+        } else if (carried.isEmpty() || !input(carried.getFirst()).is(Type.DOUBLE_TYPE)) {
+            return NO_SUM;
         }
-        List<Step> steps = tracer.steps();
+        int sum = carried.getFirst();
         int before = input(sum).number();
-        int after = frame.getLocal(sum).number() - MOST_CAPTURES;
-        if (after < 0
-                || steps.get(after).operation() != Operation.ADD_DOUBLES
-                || !steps.get(after).operands().contains(before)) {
-            return new Scalar("its last change to the variable that it carries is not to add one term");
+        Symbol term = termOf(frame.getLocal(sum).number(), before, steps, new HashMap<>());
+        if (term.equals(Symbol.UNSET)) {
+            return new Scalar("its change to the variable that it carries is not to add one term");
         }
-        List<Integer> added = steps.get(after).operands();
-        SortedSet<Integer> needed = neededFor(added.getFirst() == before ? added.getLast() : added.getFirst(), steps);
+        SortedSet<Integer> needed = steps.neededFor(term.number());
         if (needed.contains(before)) {
             return new Scalar("its term depends on the sum so far");
         }
@@ -147,17 +169,46 @@ final class SumFinder implements KernelTracer.Scope {
                 : new Scalar("its term does not depend on its counter");
     }
 
-    private static SortedSet<Integer> neededFor(int term, List<Step> steps) {
-        SortedSet<Integer> needed = new TreeSet<>(Set.of(term));
-        for (int value = term; value >= MOST_CAPTURES; value--) {
-            if (needed.contains(value)) {
-                needed.addAll(steps.get(value - MOST_CAPTURES).operands());
-            }
-        }
-        return needed;
+    /** {@return the variables that a turn changes, and on whose earlier values such a change depends} */
+    private List<Integer> carriedSlots(Frame<Symbol> after, KernelSteps steps) {
+        List<Integer> changed = inputs.keySet().stream()
+                .filter(slot -> !after.getLocal(slot).equals(input(slot)))
+                .toList();
+        Set<Integer> needed = new HashSet<>();
+        changed.forEach(slot -> needed.addAll(steps.neededFor(after.getLocal(slot).number())));
+        return changed.stream()
+                .filter(slot -> needed.contains(input(slot).number()))
+                .toList();
     }
 
-    private SumLoop keepOnly(SortedSet<Integer> values, List<Step> steps, int sum, List<AbstractInsnNode> bound) {
+    /**
+     * {@return what is added to {@code before} to give {@code after}, or {@link Symbol#UNSET}}
+     *
+     * @param selected the answers so far for selections, which many paths may share
+     */
+    private static Symbol termOf(int after, int before, KernelSteps steps, Map<Integer, Symbol> selected) {
+        if (after == before) {
+            // Only this zero leaves every sum as it is.
+            return steps.doubleConstant(-0.0);
+        } else if (!steps.isStep(after)) {
+            return Symbol.UNSET;
+        }
+        Step last = steps.of(after);
+        List<Integer> operands = last.operands();
+        if (last.operation() == Operation.ADD_DOUBLES && operands.contains(before)) {
+            return new Symbol(operands.get(1 - operands.indexOf(before)), Type.DOUBLE_TYPE);
+        } else if (last.operation() == Operation.SUBTRACT_DOUBLES && operands.getFirst() == before) {
+            return steps.add(Operation.NEGATE_DOUBLE, new Symbol(operands.getLast(), Type.DOUBLE_TYPE));
+        } else if (last.operation() == Operation.SELECT_DOUBLE && !selected.containsKey(after)) {
+            selected.put(after, steps.select(
+                    new Symbol(operands.getFirst(), Type.BOOLEAN_TYPE),
+                    termOf(operands.get(1), before, steps, selected),
+                    termOf(operands.get(2), before, steps, selected)));
+        }
+        return selected.getOrDefault(after, Symbol.UNSET);
+    }
+
+    private SumLoop keepOnly(SortedSet<Integer> values, KernelSteps steps, int sum, List<AbstractInsnNode> bound) {
         List<Integer> order = List.copyOf(values);
         return new SumLoop(
                 step.var,
@@ -165,34 +216,40 @@ final class SumFinder implements KernelTracer.Scope {
                 bound,
                 values.headSet(MOST_CAPTURES).stream().map(captures::get).toList(),
                 values.tailSet(MOST_CAPTURES).stream()
-                        .map(value -> steps.get(value - MOST_CAPTURES).renumbered(order::indexOf))
+                        .map(value -> steps.of(value).renumbered(order::indexOf))
                         .toList());
     }
 
-    private void noteVariable(AbstractInsnNode instruction) {
-        int opcode = instruction.getOpcode();
-        if (instruction instanceof IincInsnNode increment) {
-            noteRead(new VarInsnNode(Opcodes.ILOAD, increment.var));
-            written.add(increment.var);
-        } else if (instruction instanceof VarInsnNode store && opcode >= Opcodes.ISTORE) {
-            written.add(store.var);
-            if (opcode == Opcodes.LSTORE || opcode == Opcodes.DSTORE) {
-                written.add(store.var + 1);
+    private static Map<Integer, Type> numbersIn(FrameNode frame) {
+        Map<Integer, Type> numbers = new HashMap<>();
+        int slot = 0;
+        for (Object local : frame.local) {
+            Type type = NUMBERS.get(local);
+            if (type != null) {
+                numbers.put(slot, type);
             }
-        } else if (instruction instanceof VarInsnNode load) {
-            noteRead(load);
+            slot += type == null ? 1 : type.getSize();
         }
+        return numbers;
     }
 
-    private void noteRead(VarInsnNode load) {
-        Type type = TYPE_OF_LOAD.get(load.getOpcode());
-        if (type != null && load.var != step.var && !written.contains(load.var)) {
-            inputs.computeIfAbsent(load.var, _ -> capture(type, List.of(load)));
+    private void noteVariable(AbstractInsnNode instruction, Map<Integer, Type> variables) {
+        int slot = switch (instruction) {
+            case IincInsnNode increment -> increment.var;
+            case VarInsnNode access -> access.var;
+            default -> step.var;
+        };
+        Type type = variables.get(slot);
+        if (type != null && slot != step.var) {
+            inputs.computeIfAbsent(slot, _ -> capture(type, List.of(new VarInsnNode(type.getOpcode(Opcodes.ILOAD), slot))));
+            if (instruction.getOpcode() >= Opcodes.ISTORE) {
+                written.add(slot);
+            }
         }
     }
 
     private Symbol input(int slot) {
-        return inputs.getOrDefault(slot, KernelTracer.UNSET);
+        return inputs.getOrDefault(slot, Symbol.UNSET);
     }
 
     private Symbol capture(Type type, List<AbstractInsnNode> load) {
@@ -216,7 +273,7 @@ final class SumFinder implements KernelTracer.Scope {
     /** The loop's own class has the right to read only these, and needs no other class initialized for them. */
     private boolean isOwnNumber(FieldInsnNode read) {
         return read.owner.equals(method.owner().name)
-                && TYPE_OF_LOAD.containsValue(Type.getType(read.desc))
+                && NUMBERS.containsValue(Type.getType(read.desc))
                 && method.owner().fields.stream()
                         .anyMatch(field -> field.name.equals(read.name) && field.desc.equals(read.desc));
     }

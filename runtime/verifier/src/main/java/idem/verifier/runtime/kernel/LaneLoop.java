@@ -3,7 +3,6 @@ package idem.verifier.runtime.kernel;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
-import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Label;
@@ -23,12 +22,12 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     private final Lookup home;
 
     final Type[] captures;
+    final List<Step> steps;
 
     private final Type owner;
-    private final List<Step> steps;
 
     /** The local variable of each value so far. */
-    private final List<Integer> locals = new ArrayList<>();
+    private final int[] locals;
 
     /** @param name of the class, which the options of a node's JIT refer to */
     LaneLoop(Lookup home, String name, Type[] captures, List<Step> steps) {
@@ -36,6 +35,7 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
         this.owner = Type.getObjectType(home.lookupClass().getPackageName().replace('.', '/') + "/" + name);
         this.captures = captures;
         this.steps = steps;
+        this.locals = new int[captures.length + steps.size()];
     }
 
     /** Writes the method, whose type must be the one that the subclass describes, and loads it. */
@@ -79,8 +79,12 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
     /** {@return the type in which this loop holds values of a scalar type} */
     abstract Type holder(Type scalar);
 
-    /** Ends a turn of the loop, given the local variable that holds the last step's result. */
-    void endTurn(GeneratorAdapter code, int result, int lane) {}
+    /** Follows the steps in each turn of the loop. */
+    void endTurn(GeneratorAdapter code, int lane) {}
+
+    final void loadLastResult(GeneratorAdapter code) {
+        code.loadLocal(locals[locals.length - 1]);
+    }
 
     /** Captures are the method's last arguments, unless a subclass has them elsewhere. */
     void loadCapture(GeneratorAdapter code, int capture) {
@@ -101,7 +105,7 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
 
     final void loadOperand(GeneratorAdapter code, Step step, int operand) {
         int value = step.operands().get(operand);
-        code.loadLocal(locals.get(value));
+        code.loadLocal(locals[value]);
         if (step.operation() == Operation.MULTIPLY_LONGS && operand == 1 && !isLiteral(value)) {
             code.getStatic(owner, ZERO, Type.LONG_TYPE);
             addScalar(code);
@@ -113,24 +117,15 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
         for (int capture = 0; capture < captures.length; capture++) {
             loadCapture(code, capture);
             spread(code, captures[capture]);
-            keep(code, captures[capture]);
+            keep(code, capture, captures[capture]);
         }
         Label head = code.mark();
         Label done = code.newLabel();
         code.loadLocal(lane);
         code.loadLocal(end);
         code.ifICmp(GeneratorAdapter.GE, done);
-        for (Step step : steps) {
-            Operation operation = step.operation();
-            if (operation != Operation.LANE && step.operands().isEmpty()) {
-                code.visitLdcInsn(step.constant());
-                spread(code, operation.result());
-            } else {
-                writeStep(code, step, lane);
-            }
-            keep(code, operation.result());
-        }
-        endTurn(code, locals.getLast(), lane);
+        writeSteps(code, lane);
+        endTurn(code, lane);
         code.iinc(lane, stride);
         code.goTo(head);
         code.mark(done);
@@ -148,15 +143,35 @@ abstract sealed class LaneLoop permits ScalarLoop, VectorLoop {
         return local;
     }
 
-    private boolean isLiteral(int value) {
-        return value >= captures.length && steps.get(value - captures.length).operation() == Operation.LONG_CONSTANT;
+    void writeSteps(GeneratorAdapter code, int lane) {
+        for (int value = captures.length; value < locals.length; value++) {
+            compute(code, value, lane);
+        }
     }
 
-    private void keep(GeneratorAdapter code, Type scalar) {
-        if (scalar.getSort() == Type.VOID) {
-            locals.add(-1);
+    /** Writes one step, and keeps its result. */
+    final void compute(GeneratorAdapter code, int value, int lane) {
+        Step step = stepOf(value);
+        if (step.operation() != Operation.LANE && step.operands().isEmpty()) {
+            code.visitLdcInsn(step.constant());
+            spread(code, step.operation().result());
         } else {
-            locals.add(keepAs(code, holder(scalar)));
+            writeStep(code, step, lane);
+        }
+        keep(code, value, step.operation().result());
+    }
+
+    final Step stepOf(int value) {
+        return steps.get(value - captures.length);
+    }
+
+    private boolean isLiteral(int value) {
+        return value >= captures.length && stepOf(value).operation() == Operation.LONG_CONSTANT;
+    }
+
+    private void keep(GeneratorAdapter code, int value, Type scalar) {
+        if (scalar.getSort() != Type.VOID) {
+            locals[value] = keepAs(code, holder(scalar));
         }
     }
 }

@@ -42,7 +42,14 @@ public enum Operation {
     MIN_OF_DOUBLES("(DD)D", "java/lang/Math", "min", "MIN"),
     MAX_OF_DOUBLES("(DD)D", "java/lang/Math", "max", "MAX"),
     ABS("(D)D", "java/lang/Math", "abs", "ABS"),
-    SQRT("(D)D", "java/lang/Math", "sqrt", "SQRT");
+    SQRT("(D)D", "java/lang/Math", "sqrt", "SQRT"),
+    EQUAL_LONGS("(JJ)Z", Opcodes.NOP, "EQ"),
+    LESS_LONG("(JJ)Z", Opcodes.NOP, "LT"),
+    EQUAL_DOUBLES("(DD)Z", Opcodes.NOP, "EQ"),
+    LESS_DOUBLE("(DD)Z", Opcodes.NOP, "LT"),
+    AT_MOST_DOUBLE("(DD)Z", Opcodes.NOP, "LE"),
+    SELECT_LONG("(ZJJ)J", Opcodes.NOP, ""),
+    SELECT_DOUBLE("(ZDD)D", Opcodes.NOP, "");
 
     /** The name of its field in {@code VectorOperators}, or nothing if it takes other code. */
     final String vectorOperator;
@@ -85,6 +92,15 @@ public enum Operation {
 
     public Type result() {
         return Type.getReturnType(descriptor);
+    }
+
+    boolean isCondition() {
+        return result().equals(Type.BOOLEAN_TYPE);
+    }
+
+    /** {@return whether it gives its second operand where the first holds, and elsewhere its third} */
+    boolean isSelection() {
+        return this == SELECT_LONG || this == SELECT_DOUBLE;
     }
 
     AbstractInsnNode scalarInstruction() {

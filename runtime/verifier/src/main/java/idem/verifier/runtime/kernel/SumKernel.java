@@ -2,6 +2,7 @@ package idem.verifier.runtime.kernel;
 
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
@@ -21,7 +23,10 @@ public final class SumKernel {
     /** Shorter loops don't ask. */
     public static final int FEWEST_TURNS = 128;
 
-    /** For tests: uses vectors from the first call and without a trial. See {@code journal/finding-loops.md}. */
+    /**
+     * Uses vectors from the first call, with no trial, so that tests can be sure of running them. It is off because they may be
+     * slower, and at first always are. See {@code journal/finding-loops.md}.
+     */
     private static final boolean EAGER = Boolean.getBoolean("idem.kernels.eager");
 
     /** In steps, which is about a fifth of a second. */
@@ -119,8 +124,10 @@ public final class SumKernel {
 
     private void runTrial(VectorUnit unit, SumTrial.Call call) {
         if (trial == null) {
-            trial = new SumTrial(captures, steps, unit);
-            vectors = trial.vectors();
+            BlockSum compiled = BlockSum.compile(captures, steps, unit);
+            MethodHandle scalars = new ScalarSum(unit.inside(), captures, steps).define(ScalarSum.TYPE);
+            vectors = compiled;
+            trial = new SumTrial(scalars, compiled, System::nanoTime, LockSupport::parkNanos);
         }
         boolean mayTryAgain = trial.run(call, fewest -> fewestTurns = fewest);
         isCounting = mayTryAgain && fewestTurns == NEVER && trials < MOST_TRIALS;

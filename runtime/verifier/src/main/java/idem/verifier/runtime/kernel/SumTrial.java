@@ -3,10 +3,9 @@ package idem.verifier.runtime.kernel;
 import java.lang.System.Logger.Level;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import org.objectweb.asm.Type;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Races a sum in vectors against the same sum in scalars, which also makes the JIT compile both. Which is faster depends on
@@ -30,14 +29,15 @@ final class SumTrial {
 
     private final MethodHandle scalars;
     private final BlockSum vectors;
+    private final LongSupplier clockNs;
+    private final LongConsumer pauseNs;
 
-    SumTrial(Type[] captures, List<Step> steps, VectorUnit unit) {
-        scalars = new ScalarSum(unit.inside(), captures, steps).define(ScalarSum.TYPE);
-        vectors = BlockSum.compile(captures, steps, unit);
-    }
-
-    BlockSum vectors() {
-        return vectors;
+    /** @param scalars is what a {@link ScalarSum} has defined */
+    SumTrial(MethodHandle scalars, BlockSum vectors, LongSupplier clockNs, LongConsumer pauseNs) {
+        this.scalars = scalars;
+        this.vectors = vectors;
+        this.clockNs = clockNs;
+        this.pauseNs = pauseNs;
     }
 
     /**
@@ -56,7 +56,7 @@ final class SumTrial {
                     race(call, race % LENGTHS.length, scalarNs, vectorNs);
                 }
                 verdicts.accept(fewestTurns(scalarNs, vectorNs));
-                LockSupport.parkNanos(round * PAUSE_STEP_NS);
+                pauseNs.accept(round * PAUSE_STEP_NS);
             }
             return true;
         } catch (Throwable e) {
@@ -70,11 +70,11 @@ final class SumTrial {
     private void race(Call call, int distance, long[] scalarNs, long[] vectorNs) throws Throwable {
         int count = LENGTHS[distance];
         int first = Math.min(call.first(), Integer.MAX_VALUE - count);
-        long startNs = System.nanoTime();
+        long startNs = clockNs.getAsLong();
         double right = (double) scalars.invokeExact(call.sum(), first, count, call.captures());
-        long middleNs = System.nanoTime();
+        long middleNs = clockNs.getAsLong();
         double sum = vectors.add(call.sum(), first, count, call.captures());
-        vectorNs[distance] = Math.min(vectorNs[distance], System.nanoTime() - middleNs);
+        vectorNs[distance] = Math.min(vectorNs[distance], clockNs.getAsLong() - middleNs);
         scalarNs[distance] = Math.min(scalarNs[distance], middleNs - startNs);
         if (Double.compare(sum, right) != 0) {
             throw new ArithmeticException("vectors gave " + sum + " and scalars " + right);

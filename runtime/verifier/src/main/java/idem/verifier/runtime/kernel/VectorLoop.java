@@ -15,12 +15,13 @@ import org.objectweb.asm.commons.Method;
 
 /**
  * Writes {@code int run(int count, captures...)}, which does as many whole vectors as fit in every array, and returns the
- * first lane that is left. So it never throws. An int is the same in all lanes, and stays a scalar.
+ * first lane that is left. So it never throws. An int that is not held as a long is the same in all lanes, and stays a scalar.
  */
 sealed class VectorLoop extends LaneLoop permits VectorSum {
     static final Type VECTOR = Type.getObjectType(PACKAGE + "Vector");
     static final Type LONGS = Type.getObjectType(PACKAGE + "LongVector");
     static final Type DOUBLES = Type.getObjectType(PACKAGE + "DoubleVector");
+    private static final Type MASK = Type.getObjectType(PACKAGE + "VectorMask");
     private static final Type SPECIES = Type.getObjectType(PACKAGE + "VectorSpecies");
     private static final Type OPERATORS = Type.getObjectType(PACKAGE + "VectorOperators");
     private static final Type UNARY = Type.getObjectType(PACKAGE + "VectorOperators$Unary");
@@ -100,6 +101,14 @@ sealed class VectorLoop extends LaneLoop permits VectorSum {
                 loadOperand(code, step, 0);
                 reinterpret(code);
             }
+            case SELECT_LONG, SELECT_DOUBLE -> select(code, step);
+            case EQUAL_LONGS, LESS_LONG, EQUAL_DOUBLES, LESS_DOUBLE, AT_MOST_DOUBLE -> {
+                String operator = step.operation().vectorOperator;
+                loadOperand(code, step, 0);
+                loadOperator(code, operator);
+                loadOperand(code, step, 1);
+                code.invokeVirtual(holder(operands[0]), method("compare", MASK, unit.typeOfOperator(operator), VECTOR));
+            }
             default -> applyOperator(code, step);
         }
     }
@@ -124,6 +133,7 @@ sealed class VectorLoop extends LaneLoop permits VectorSum {
         return switch (scalar.getSort()) {
             case Type.LONG -> LONGS;
             case Type.DOUBLE -> DOUBLES;
+            case Type.BOOLEAN -> MASK;
             default -> scalar;
         };
     }
@@ -131,6 +141,18 @@ sealed class VectorLoop extends LaneLoop permits VectorSum {
     /** Deep inside a caller, the JIT's limits on inlining would leave some vectors as objects. */
     static void forbidInlining(GeneratorAdapter code) {
         code.visitAnnotation("Ljdk/internal/vm/annotation/DontInline;", true).visitEnd();
+    }
+
+    private void select(GeneratorAdapter code, Step step) {
+        Type type = step.operation().result();
+        loadOperand(code, step, 2);
+        loadOperand(code, step, 1);
+        loadOperand(code, step, 0);
+        if (!stepOf(step.operands().getFirst()).operation().operands()[0].equals(type)) {
+            loadSpecies(code, holder(type));
+            code.invokeVirtual(MASK, method("cast", MASK, SPECIES));
+        }
+        code.invokeVirtual(holder(type), method("blend", holder(type), VECTOR, MASK));
     }
 
     private void applyOperator(GeneratorAdapter code, Step step) {

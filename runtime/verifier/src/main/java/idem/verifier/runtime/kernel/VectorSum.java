@@ -49,7 +49,7 @@ final class VectorSum extends VectorLoop {
     void writeBody(GeneratorAdapter code) {
         forbidInlining(code);
         code.loadArg(FIRST);
-        super.writeStep(code, new Step(Operation.LANE, 0, 0), keepInt(code));
+        super.writeStep(code, new Step(Operation.LANE, List.of(), 0), keepInt(code));
         counters = keepAs(code, LONGS);
         code.loadArg(BASE);
         spread(code, DOUBLE_TYPE);
@@ -96,18 +96,23 @@ final class VectorSum extends VectorLoop {
     }
 
     @Override
-    void endTurn(GeneratorAdapter code, int terms, int lane) {
-        code.loadLocal(terms);
+    void endTurn(GeneratorAdapter code, int lane) {
+        loadLastResult(code);
         code.loadArg(TERMS);
         code.loadLocal(lane);
         code.invokeVirtual(DOUBLES, method("intoArray", VOID_TYPE, Type.getType(double[].class), INT_TYPE));
         for (int total : List.of(sums, twins)) {
             loadCarried(code, total, DOUBLES);
-            code.loadLocal(terms);
+            loadLastResult(code);
             code.invokeVirtual(DOUBLES, method("add", DOUBLES, VECTOR));
             code.storeLocal(total);
         }
-        code.loadLocal(terms);
+        loadLastResult(code);
+        if (steps.stream().anyMatch(step -> step.operation().isSelection())) {
+            // A turn that adds nothing has the term -0.0, and this takes off its sign.
+            code.push(0.0);
+            code.invokeVirtual(DOUBLES, method("add", DOUBLES, DOUBLE_TYPE));
+        }
         code.invokeVirtual(DOUBLES, method("reinterpretAsLongs", LONGS));
         addSigns(code);
         code.storeLocal(signs);
