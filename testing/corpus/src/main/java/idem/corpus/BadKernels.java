@@ -147,7 +147,7 @@ final class BadKernels {
         @Override
         public Object compute() {
             double[] values = new double[9];
-            Lanes.forEach(9, lane -> values[lane] = ratio(ratio(ratio(ratio(lane)))));
+            Lanes.forEach(9, lane -> values[lane] = ratio(ratio(ratio(ratio(ratio(ratio(ratio(lane))))))));
             return values[0];
         }
     }

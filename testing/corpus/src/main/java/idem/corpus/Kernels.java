@@ -62,6 +62,7 @@ public final class Kernels {
         Lanes.forEach(count, i -> {
             whole[i] = (a[i] + salt) * b[i] - (-a[i]) + Math.min(a[i], b[i]) * 3 + Math.max(a[i], i) + shift;
             bits[i] = ((a[i] & b[i]) << shift) ^ ((a[i] | salt) >> shift) ^ (~b[i] >>> shift) ^ (a[i] >> 63);
+            bits[i] += (((int) a[i] * shift + i) >>> 3) - (short) b[i];
         });
         Lanes.forEach(count, i -> {
             sums[i] = x[i] * y[i] + scale * x[i] - y[i];

@@ -138,7 +138,9 @@ final class RandomSums {
         return switch (random.nextInt(7)) {
             case 0, 1, 2 -> either("(%s " + pick(List.of("+", "-", "*", "*", "&", "|", "^")) + " %s)", first, second);
             case 3 -> either(pick(List.of("Math.min(%s, %s)", "Math.max(%s, %s)")), first, second);
-            case 4 -> pick(List.of("(- %s)", "(byte) %s", "(short) %s", "(int) (char) %s")).formatted(first);
+            case 4 ->
+                pick(List.of("(- %s)", "(byte) %s", "(short) %s", "(int) (char) %s"))
+                        .formatted(first);
             case 5 -> either("(" + test(0) + " ? %s : %s)", first, second);
             default -> "(%s %s %d)".formatted(first, pick(List.of("<<", ">>", ">>>")), random.nextInt(-1, 34));
         };

@@ -33,7 +33,8 @@ record IntSteps(KernelSteps steps) {
             case Opcodes.I2S -> cut(first, Short.SIZE);
             case Opcodes.I2C -> asInt(steps.add(Operation.AND, first, steps.longConstant(Character.MAX_VALUE)));
             case Opcodes.INEG -> cut(steps.add(Operation.NEGATE_LONG, first), Integer.SIZE);
-            case Opcodes.IINC -> wrapping(Operation.ADD_LONGS, first, steps.intConstant(((IincInsnNode) instruction).incr));
+            case Opcodes.IINC ->
+                wrapping(Operation.ADD_LONGS, first, steps.intConstant(((IincInsnNode) instruction).incr));
             case Opcodes.IADD -> wrapping(Operation.ADD_LONGS, first, second);
             case Opcodes.ISUB -> wrapping(Operation.SUBTRACT_LONGS, first, second);
             case Opcodes.IMUL -> wrapping(Operation.MULTIPLY_LONGS, first, second);

@@ -175,7 +175,8 @@ final class SumFinder implements KernelTracer.Scope {
                 .filter(slot -> !after.getLocal(slot).equals(input(slot)))
                 .toList();
         Set<Integer> needed = new HashSet<>();
-        changed.forEach(slot -> needed.addAll(steps.neededFor(after.getLocal(slot).number())));
+        changed.forEach(
+                slot -> needed.addAll(steps.neededFor(after.getLocal(slot).number())));
         return changed.stream()
                 .filter(slot -> needed.contains(input(slot).number()))
                 .toList();
@@ -200,10 +201,12 @@ final class SumFinder implements KernelTracer.Scope {
         } else if (last.operation() == Operation.SUBTRACT_DOUBLES && operands.getFirst() == before) {
             return steps.add(Operation.NEGATE_DOUBLE, new Symbol(operands.getLast(), Type.DOUBLE_TYPE));
         } else if (last.operation() == Operation.SELECT_DOUBLE && !selected.containsKey(after)) {
-            selected.put(after, steps.select(
-                    new Symbol(operands.getFirst(), Type.BOOLEAN_TYPE),
-                    termOf(operands.get(1), before, steps, selected),
-                    termOf(operands.get(2), before, steps, selected)));
+            selected.put(
+                    after,
+                    steps.select(
+                            new Symbol(operands.getFirst(), Type.BOOLEAN_TYPE),
+                            termOf(operands.get(1), before, steps, selected),
+                            termOf(operands.get(2), before, steps, selected)));
         }
         return selected.getOrDefault(after, Symbol.UNSET);
     }
@@ -241,7 +244,8 @@ final class SumFinder implements KernelTracer.Scope {
         };
         Type type = variables.get(slot);
         if (type != null && slot != step.var) {
-            inputs.computeIfAbsent(slot, _ -> capture(type, List.of(new VarInsnNode(type.getOpcode(Opcodes.ILOAD), slot))));
+            inputs.computeIfAbsent(
+                    slot, _ -> capture(type, List.of(new VarInsnNode(type.getOpcode(Opcodes.ILOAD), slot))));
             if (instruction.getOpcode() >= Opcodes.ISTORE) {
                 written.add(slot);
             }

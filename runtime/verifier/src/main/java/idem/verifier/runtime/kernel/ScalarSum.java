@@ -121,12 +121,14 @@ final class ScalarSum extends ScalarLoop {
     }
 
     private List<Way> waysInto(int selection, int operand) {
-        return Stream.concat(waysTo(selection).stream(), Stream.of(new Way(stepOf(selection), operand))).toList();
+        return Stream.concat(waysTo(selection).stream(), Stream.of(new Way(stepOf(selection), operand)))
+                .toList();
     }
 
     private static List<Way> commonStart(List<Way> first, List<Way> second) {
         int length = 0;
-        while (length < Math.min(first.size(), second.size()) && first.get(length).equals(second.get(length))) {
+        while (length < Math.min(first.size(), second.size())
+                && first.get(length).equals(second.get(length))) {
             length++;
         }
         return first.subList(0, length);

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.Type;
 
 /** Races two stand-ins, each of which advances the trial's clock by what it is said to cost. */
 class SumTrialTest {
@@ -44,9 +45,10 @@ class SumTrialTest {
     @Test
     void aLoopIsLeftAloneUntilItHasDoneMuchWork() throws Throwable {
         var type = MethodType.methodType(SumKernel.class);
-        var kernel = (SumKernel) SumKernel.link(MethodHandles.lookup(), "sum", type, "()V", "LANE 0\nLONG_TO_DOUBLE 0 0\n")
-                .getTarget()
-                .invokeExact();
+        var kernel =
+                (SumKernel) SumKernel.link(MethodHandles.lookup(), "sum", type, "()V", "LANE 0\nLONG_TO_DOUBLE 0 0\n")
+                        .getTarget()
+                        .invokeExact();
         long turns = 0;
         while (kernel.turnsToTake(0, 100_001, Integer.MAX_VALUE) < 0) {
             turns += 100_000;
@@ -56,6 +58,28 @@ class SumTrialTest {
         assertThat(kernel.turnsToTake(0, 100_001, Integer.MAX_VALUE))
                 .as("turns taken by the call that starts the trial")
                 .isZero();
+    }
+
+    /** The term is {@code i < 3 ? i : x < i ? i * i : x}, so the ways share the counter and one nests in the other. */
+    @Test
+    void theScalarSideTakesEachWayOfItsBranches() throws Throwable {
+        List<Step> steps = Step.decode("""
+                LANE 0
+                LONG_CONSTANT 3
+                LESS_LONG 0 1 2
+                LONG_TO_DOUBLE 0 1
+                LESS_DOUBLE 0 0 4
+                MULTIPLY_DOUBLES 0 4 4
+                SELECT_DOUBLE 0 5 6 0
+                SELECT_DOUBLE 0 3 4 7
+                """);
+        MethodHandle sum =
+                new ScalarSum(MethodHandles.lookup(), new Type[] {Type.DOUBLE_TYPE}, steps).define(ScalarSum.TYPE);
+
+        assertThat((double) sum.invokeExact(100.0, 1, 5, new long[] {Double.doubleToLongBits(4.5)}))
+                .isEqualTo(100 + 1 + 2 + 4.5 + 4.5 + 25);
+        assertThat((double) sum.invokeExact(0.0, 2, 2, new long[] {Double.doubleToLongBits(Double.NaN)}))
+                .isNaN();
     }
 
     double scalars(double sum, int first, int count, long[] captures) {
