@@ -13,10 +13,11 @@ public interface Catalogue {
      *
      * @param blobs every blob that must be kept, once, with its current holders: results and outcomes first, then the plans
      *     and packs of running runs
+     * @param layers the blobs of the running runs' committed checkpoints, each once
      * @param runningRuns the runs whose checkpoints must be kept
      * @param disposal which of the other lasting blobs may be deleted
      */
-    record Wanted(List<BlobRef> blobs, Set<Long> runningRuns, Disposal disposal) {}
+    record Wanted(List<BlobRef> blobs, List<BlobRef> layers, Set<Long> runningRuns, Disposal disposal) {}
 
     /**
      * Exceptions to the rule that a blob goes once it has been an orphan for long.
@@ -35,9 +36,20 @@ public interface Catalogue {
     /** Commits a blob's new holders, which {@link #wanted} and {@link DiskDirectory#holdersOf} then report. */
     CompletableFuture<?> recordHolders(String sha256, List<Integer> holders);
 
+    /**
+     * Commits that a disk no longer holds some blobs, or fails if any of them would then miss the policy's target. The leader
+     * judges that, since it is the first to know of a drain or a new voter.
+     *
+     * @param keptByHash the other holders, which have just read their copies back
+     */
+    CompletableFuture<?> recordTrim(int disk, Map<String, List<Integer>> keptByHash);
+
     /** Hears the hashes of a disk's lasting copies, sound or not, as it has listed them since {@code begunNs}. */
     void surveyed(int disk, long begunNs, Set<String> held);
 
     /** Hears, for each wanted blob that has any, the holders on record that a survey found without a sound copy. */
     void lacking(Map<String, Set<Integer>> holdersByHash);
+
+    /** Hears which disks have further copies of checkpoints' layers, which {@link DiskDirectory#holdersOf} then reports. */
+    void layerCopies(Map<String, List<Integer>> disksByHash);
 }

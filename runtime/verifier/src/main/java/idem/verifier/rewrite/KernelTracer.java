@@ -1,5 +1,11 @@
 package idem.verifier.rewrite;
 
+import static idem.verifier.rewrite.Symbol.INT_ZERO;
+import static idem.verifier.rewrite.Symbol.LANE;
+import static idem.verifier.rewrite.Symbol.LONG_ZERO;
+import static idem.verifier.rewrite.Symbol.THIS;
+import static idem.verifier.rewrite.Symbol.UNSET;
+
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
@@ -7,9 +13,9 @@ import idem.verifier.classes.Site;
 import idem.verifier.runtime.kernel.Operation;
 import idem.verifier.runtime.kernel.Step;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +24,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -26,33 +32,60 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.Interpreter;
-import org.objectweb.asm.tree.analysis.Value;
 
-/** Runs a kernel and the static methods that it calls on symbols, and so finds the one list of steps that every lane takes. */
-final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
-    /** The JIT must inline dozens of methods for each step, and leaves vectors as objects if it runs out of room. */
-    private static final int MOST_STEPS = 200;
+/** Runs a kernel and the methods that it calls on symbols, and so finds the one list of steps that every lane takes. */
+final class KernelTracer extends Interpreter<Symbol> {
+    /** Of calls and of ways through branches. */
+    private static final int MOST_PATHS = 1000;
 
-    private static final int MOST_CALLS = 1000;
     private static final Set<String> CAPTURED_TYPES = Set.of("I", "J", "D", "[J", "[D");
-    private static final Symbol LANE = new Symbol(-1, Type.INT_TYPE);
-    private static final Symbol LAMBDA = new Symbol(-2, Type.getType(Object.class));
-    private static final Symbol UNSET = new Symbol(-3, Type.getType(Object.class));
 
-    private final Site forEach;
-    private final Hierarchy hierarchy;
-    private final List<FieldNode> captures;
-    private final List<Step> steps = new ArrayList<>();
-    private final Deque<Method> running = new ArrayDeque<>();
-    private int calls;
+    /** What a kernel can see around it. */
+    interface Scope {
+        /** {@return how many numbers are kept for captures} */
+        int captures();
 
-    /** A value of the kernel, numbered as in {@link Step}. */
-    record Symbol(int number, Type type) implements Value {
+        /** {@return whether it may branch} Both ways are then run in every lane, so it must not be given an array. */
+        boolean allowsBranches();
+
+        /** {@return the capture that holds a static field, or a field of {@link Symbol#THIS}, or null if none can} */
+        @Nullable
+        Symbol capture(FieldInsnNode read);
+
+        /** {@return the one method of the program that a call enters, if that is known} */
+        @Nullable
+        Method target(MethodInsnNode call);
+    }
+
+    private record Lambda(List<FieldNode> fields, Hierarchy hierarchy) implements Scope {
         @Override
-        public int getSize() {
-            return Math.max(1, type.getSize());
+        public int captures() {
+            return fields.size();
+        }
+
+        @Override
+        public boolean allowsBranches() {
+            return false;
+        }
+
+        @Override
+        public @Nullable Symbol capture(FieldInsnNode read) {
+            int number = fields.stream().map(field -> field.name).toList().indexOf(read.name);
+            return read.getOpcode() == Opcodes.GETFIELD ? new Symbol(number, Type.getType(read.desc)) : null;
+        }
+
+        @Override
+        public @Nullable Method target(MethodInsnNode call) {
+            Method called = hierarchy.resolve(call);
+            return called != null && called.isProgram() && called.is(Opcodes.ACC_STATIC) ? called : null;
         }
     }
+
+    private final Site start;
+    private final Scope scope;
+    private final KernelSteps steps;
+    private final Deque<Method> running = new ArrayDeque<>();
+    private int paths;
 
     /** Says why a kernel is refused. */
     static final class Unfit extends RuntimeException {
@@ -61,17 +94,18 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         final String advice;
 
         Unfit(Site site, String problem, String advice) {
+            super(problem, null, false, false);
             this.site = site;
             this.problem = problem;
             this.advice = advice;
         }
     }
 
-    private KernelTracer(Site forEach, List<FieldNode> captures, Hierarchy hierarchy) {
+    KernelTracer(Site start, Scope scope) {
         super(Opcodes.ASM9);
-        this.forEach = forEach;
-        this.captures = captures;
-        this.hierarchy = hierarchy;
+        this.start = start;
+        this.scope = scope;
+        this.steps = new KernelSteps(scope.captures(), this::tooLong);
     }
 
     /** Traces the method of a lambda's class, or throws {@link Unfit}. */
@@ -84,46 +118,115 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
                         "copy what it needs into local variables of the types long[], double[], int, long and double.");
             }
         }
-        var tracer = new KernelTracer(forEach, kernel.owner().fields, hierarchy);
-        tracer.run(kernel, List.of(LAMBDA, LANE));
-        return tracer.steps;
+        var tracer = new KernelTracer(forEach, new Lambda(kernel.owner().fields, hierarchy));
+        tracer.run(kernel, List.of(THIS, LANE));
+        return tracer.steps.all();
     }
 
-    private Symbol run(Method method, List<? extends Symbol> arguments) {
-        if (running.contains(method) || ++calls > MOST_CALLS) {
-            throw tooLong();
-        }
-        running.push(method);
+    KernelSteps steps() {
+        return steps;
+    }
+
+    static Frame<Symbol> emptyFrame(Method method) {
         var frame = new Frame<Symbol>(method.node().maxLocals, method.node().maxStack);
         for (int slot = 0; slot < frame.getLocals(); slot++) {
             frame.setLocal(slot, UNSET);
         }
+        return frame;
+    }
+
+    private Symbol run(Method method, List<? extends Symbol> arguments) {
+        Frame<Symbol> frame = emptyFrame(method);
         int slot = 0;
         for (Symbol argument : arguments) {
             frame.setLocal(slot, argument);
             slot += argument.getSize();
         }
+        InsnList code = method.node().instructions;
+        if (code.size() == 0) {
+            throw new Unfit(start, method + " has no code", "do the computation in Java.");
+        }
+        Symbol result = run(method, frame, code.getFirst(), null);
+        return result == null ? UNSET : result;
+    }
+
+    /**
+     * Runs a method's code on a frame, which it changes.
+     *
+     * @param end the instruction in front of which to stop, which no jump or return may pass, or null to run until the method returns
+     * @return what the method returned, or null if it came to {@code end}
+     */
+    @Nullable
+    Symbol run(Method method, Frame<Symbol> frame, AbstractInsnNode first, @Nullable AbstractInsnNode end) {
+        if (running.contains(method)) {
+            throw tooLong();
+        }
+        running.push(method);
         try {
-            for (AbstractInsnNode instruction : method.node().instructions) {
-                int opcode = instruction.getOpcode();
-                if (instruction instanceof JumpInsnNode
-                        || !method.node().tryCatchBlocks.isEmpty()) {
-                    throw branches(instruction);
-                } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
-                    running.pop();
-                    return opcode == Opcodes.RETURN ? UNSET : frame.pop();
-                } else if (opcode >= 0) {
-                    frame.execute(instruction, this);
-                }
+            if (end == null && !method.node().tryCatchBlocks.isEmpty()) {
+                throw branches(first, "a handler");
             }
+            return follow(method.node().instructions, frame, first, end);
         } catch (AnalyzerException e) {
             throw new MalformedClassException(method.owner().name, "the code of " + method + " does not verify");
+        } finally {
+            running.pop();
         }
-        throw new Unfit(forEach, method + " has no code", "do the computation in Java.");
+    }
+
+    private @Nullable Symbol follow(
+            InsnList code, Frame<Symbol> frame, AbstractInsnNode first, @Nullable AbstractInsnNode end)
+            throws AnalyzerException {
+        if (++paths > MOST_PATHS) {
+            throw tooLong();
+        }
+        AbstractInsnNode at = first;
+        while (!Objects.equals(at, end)) {
+            int opcode = at.getOpcode();
+            if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
+                return opcode == Opcodes.RETURN ? UNSET : frame.pop();
+            } else if (!(at instanceof JumpInsnNode jump)) {
+                // The jump that follows a comparison takes its operands.
+                if (opcode >= 0 && !(Branch.isComparison(at) && isTestOfOneInt(at.getNext()))) {
+                    frame.execute(at, this);
+                }
+                at = at.getNext();
+            } else if (!scope.allowsBranches()) {
+                throw branches(jump, "a branch or a loop");
+            } else if (code.indexOf(jump.label) < code.indexOf(jump)) {
+                throw branches(jump, "a loop inside it");
+            } else if (opcode == Opcodes.GOTO) {
+                at = jump.label;
+            } else {
+                Branch branch = Branch.pop(jump, frame, steps);
+                if (branch == null) {
+                    throw branches(jump, "a test of something other than ints, longs and doubles");
+                }
+                AbstractInsnNode join = Branch.joinOf(jump, code);
+                var jumped = new Frame<>(frame);
+                Symbol ifJumped = follow(code, jumped, jump.label, join);
+                Symbol otherwise = follow(code, frame, jump.getNext(), join);
+                if (join == null) {
+                    return branch.select(Objects.requireNonNull(ifJumped), Objects.requireNonNull(otherwise));
+                }
+                branch.merge(jumped, frame);
+                at = join;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isTestOfOneInt(AbstractInsnNode instruction) {
+        return instruction.getOpcode() >= Opcodes.IFEQ && instruction.getOpcode() <= Opcodes.IFLE;
     }
 
     @Override
     public Symbol newOperation(AbstractInsnNode instruction) {
+        if (instruction instanceof FieldInsnNode read) {
+            return read.owner.equals(Substitutes.RUNTIME + "Opaque")
+                    ? (read.desc.equals("J") ? LONG_ZERO : INT_ZERO)
+                    : capture(read);
+        }
         int opcode = instruction.getOpcode();
         Object constant = switch (instruction) {
             case LdcInsnNode load -> load.cst;
@@ -140,31 +243,27 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
             }
         };
         return switch (constant) {
-            case Integer value -> add(Operation.INT_CONSTANT, value, 0);
-            case Long value -> add(Operation.LONG_CONSTANT, value, 0);
-            case Double value -> add(Operation.DOUBLE_CONSTANT, Double.doubleToLongBits(value), 0);
+            case Integer value -> steps.intConstant(value);
+            case Long value -> steps.longConstant(value);
+            case Double value -> steps.doubleConstant(value);
             default -> throw unknown(instruction);
         };
     }
 
     @Override
     public Symbol unaryOperation(AbstractInsnNode instruction, Symbol value) {
-        if (value.equals(LAMBDA) && instruction instanceof FieldInsnNode capture) {
-            int number = captures.stream().map(field -> field.name).toList().indexOf(capture.name);
-            return new Symbol(number, Type.getType(capture.desc));
-        } else if (instruction.getOpcode() == Opcodes.I2D) {
-            return add(Operation.LONG_TO_DOUBLE, unaryOperation(new InsnNode(Opcodes.I2L), value).number, 0);
-        } else if (instruction.getOpcode() == Opcodes.I2L && value.equals(LANE)) {
-            return add(Operation.LANE, 0, 0);
+        if (value.equals(THIS) && instruction.getOpcode() == Opcodes.GETFIELD) {
+            return capture((FieldInsnNode) instruction);
         }
         return apply(instruction, List.of(value));
     }
 
     @Override
     public Symbol binaryOperation(AbstractInsnNode instruction, Symbol first, Symbol second) {
-        if (instruction.getOpcode() >= Opcodes.LCMP && instruction.getOpcode() <= Opcodes.DCMPG) {
-            throw branches(instruction);
-        } else if (first.type.getSort() == Type.ARRAY) {
+        if ((second.equals(INT_ZERO) && instruction.getOpcode() == Opcodes.IADD)
+                || (second.equals(LONG_ZERO) && instruction.getOpcode() == Opcodes.LADD)) {
+            return first;
+        } else if (first.type().getSort() == Type.ARRAY) {
             requireLane(instruction, second);
             return apply(instruction, List.of(first));
         }
@@ -179,8 +278,9 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     @Override
     public Symbol naryOperation(AbstractInsnNode instruction, List<? extends Symbol> values) {
-        Method called = instruction instanceof MethodInsnNode call ? hierarchy.resolve(call) : null;
-        return called != null && called.isProgram() && called.is(Opcodes.ACC_STATIC)
+        Method called = instruction instanceof MethodInsnNode call ? scope.target(call) : null;
+        return called != null
+                        && (called.is(Opcodes.ACC_STATIC) || values.getFirst().equals(THIS))
                 ? run(called, values)
                 : apply(instruction, values);
     }
@@ -205,22 +305,26 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
 
     /** The types are checked here, since the JVM does not verify the vector loop. */
     private Symbol apply(AbstractInsnNode instruction, List<? extends Symbol> operands) {
+        Symbol ofInts = new IntSteps(steps).apply(instruction, operands);
+        if (ofInts != null) {
+            return ofInts;
+        }
         List<Type> types = operands.stream().map(Symbol::type).toList();
         Operation operation = Stream.of(Operation.values())
                 .filter(known ->
                         known.matches(instruction) && List.of(known.operands()).equals(types))
-                .filter(_ -> !operands.contains(LANE))
+                .filter(_ -> operands.stream().allMatch(operand -> operand.number() >= 0 && !operand.isWidened()))
                 .findFirst()
                 .orElseThrow(() -> unknown(instruction));
-        return add(operation, operands.getFirst().number(), operands.getLast().number());
+        return steps.add(operation, operands.toArray(Symbol[]::new));
     }
 
-    private Symbol add(Operation operation, long first, int second) {
-        if (steps.size() == MOST_STEPS) {
-            throw tooLong();
+    private Symbol capture(FieldInsnNode read) {
+        Symbol capture = scope.capture(read);
+        if (capture == null) {
+            throw unknown(read);
         }
-        steps.add(new Step(operation, first, second));
-        return new Symbol(captures.size() + steps.size() - 1, operation.result());
+        return capture;
     }
 
     private void requireLane(AbstractInsnNode instruction, Symbol index) {
@@ -232,27 +336,41 @@ final class KernelTracer extends Interpreter<KernelTracer.Symbol> {
         }
     }
 
-    private Unfit branches(AbstractInsnNode instruction) {
+    private Unfit branches(AbstractInsnNode instruction, String what) {
         return unfit(
                 instruction,
-                "a kernel has a branch, a loop or a handler",
+                "a kernel has " + what,
                 "use Math.min and Math.max, and put loops around the call of Lanes.forEach.");
     }
 
     private Unfit unknown(AbstractInsnNode instruction) {
-        String what = instruction instanceof MethodInsnNode call
-                ? Method.shortName(call.owner) + "." + call.name
-                : "an operation";
+        String what = switch (instruction) {
+            case MethodInsnNode call -> Method.shortName(call.owner) + "." + call.name;
+            case FieldInsnNode field -> "the field " + Method.shortName(field.owner) + "." + field.name;
+            default -> describe(instruction.getOpcode());
+        };
         return unfit(
                 instruction,
                 "a kernel uses " + what + ", which has no exact and fast form in vectors",
-                "keep to the arithmetic on longs and doubles that Lanes.forEach lists, and do the rest outside it.");
+                "keep to the arithmetic that Lanes.forEach lists, and do the rest outside it.");
+    }
+
+    private static String describe(int opcode) {
+        return switch (opcode) {
+            case Opcodes.IDIV, Opcodes.LDIV, Opcodes.IREM, Opcodes.LREM -> "a division of integers";
+            case Opcodes.ISHL, Opcodes.ISHR, Opcodes.IUSHR, Opcodes.LSHL, Opcodes.LSHR, Opcodes.LUSHR ->
+                "a shift by a computed count";
+            case Opcodes.D2I, Opcodes.D2L -> "a cast from double to an integer";
+            case Opcodes.TABLESWITCH, Opcodes.LOOKUPSWITCH -> "a switch";
+            case Opcodes.I2F, Opcodes.L2F, Opcodes.D2F, Opcodes.F2D -> "a float";
+            default -> "an operation";
+        };
     }
 
     private Unfit tooLong() {
         return new Unfit(
-                forEach,
-                "the kernel is recursive, or has more than " + MOST_STEPS + " operations and constants",
+                start,
+                "the kernel is recursive, or has more than " + KernelSteps.MOST + " operations and constants",
                 "split it into several, which pass their values in arrays.");
     }
 
