@@ -37,6 +37,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## The engine
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
+- [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
 - [channels-as-word-streams](channels-as-word-streams.md): numbering, hashing and dropping repeats, pair by pair.
 - [futures-by-pins](futures-by-pins.md): how long a future's value is kept, and how it reaches its holders.
