@@ -14,6 +14,8 @@ One shard of such a *family* is its *lead*, and the others *follow*. Each gets a
 | a live standby | both have everything | The lost one is deleted, and the other leads. |
 | a spot check or an audit | nothing; it is detached, and reads a recording | It is dropped. |
 
+A family is either split, or a lead with one standby, and never both. A promoted standby has no log of the digests that other followers may lack.
+
 ## What it costs
 Counted in `night`, seed 1, on 600 nodes. An *even part* is a 600th of all assessments.
 
@@ -29,16 +31,17 @@ sends less than a node's part of the bytes, so nothing is split (computed).
 
 ## Which objects may be copied
 Those whose classes can't reach `Future.get`, `Idem.task`, `Idem.spawn`, or a request that returns a future. The verifier finds that in the call graph that it has for waits, and the engine fails the run if it was wrong.
-So **a family is the home of no future, task or child**, and children are placed only on other shards. A copy may pass futures on, which it pins as any shard does. It may call `Idem.serve`, publish, and reply: replies are channels like others.
+So **a family is the home of no future, task or child**, and children are placed only on other shards. Today that rules out shard 0, which is the home of the wiring's futures, and every shard below `Plan.childShards`. A copy may pass futures on, which it pins as any shard does. It may call `Idem.serve`, publish, and reply: replies are channels like others.
 Perils, regions, books and the group qualify. The catalogue and the policies don't. The partition keeps the two kinds of hub apart.
 
 ## One history
 Receivers hear different copies, so a program or a machine that is not deterministic could give results of no single history. We prevent that at the source: **no word leaves a follower until its lead is known to have made it too.**
 
 - An object of a family folds all that it sends, muted or not, and all that it publishes, into a *digest*.
-- A *point* is the end of a request, or a call of `Idem.serve`, if anything was folded since the last point. So is a halt, and the first place where the object could be suspended after 4,096 sends. Points must be the same in every run, and after a restore.
-- At each point the lead appends the digest to an ordinary channel to its followers, which needs no credit.
-- At each point a follower waits for that digest, and compares it. A difference fails the run, and names the object and both machines.
+- A *point* is the end of a request or of `nextSender`, or a call of `Idem.serve`, if anything was folded since the last point. So is a halt, and the first place where the object could be suspended after 4,096 sends. Points must be the same in every run, and after a restore.
+- At each point the lead appends the digest to an ordinary channel from that object to its followers. That channel has credit like any other, so a lead that needs no input can't run ahead without bound.
+  A follower that lags is waiting for a receiver, or for input that its lead has had, so this holds the lead only where one object would have been held.
+- At each point a follower waits for that digest, and compares it. A difference fails the run, and names the object and both machines. So does a run that ends with a digest unread or awaited: no later point would show that difference.
 - A follower seals its blocks only at a point that has matched, and always does so if the next digest has not come. Its marks and spools wait too. All these stay through a yield, and are in its checkpoint.
 - Credit holds a family's objects back only at points. Otherwise a follower could wait for the rest of a request that its lead can't finish.
 
@@ -52,9 +55,9 @@ That adds one hop to a follower's words. `night` sends far enough ahead to hide 
 | Sending to a family | A channel has one row, and its segment is packed once and appended to each member's link. |
 | Credit | A sender obeys the least of the members' credits. A receiver gives credit to each member that sends to it. |
 | Repeats | They are dropped by each channel's position and hash, as a replay's are. |
-| Fencing | As today, by incarnations. A receiver also ignores the words of a member that no longer has it in its share, and all that comes from a deleted one. |
-| Checkpoints | Every member takes its own, and a commit needs them all. A muted channel keeps only its last key. |
-| Results, logs, counts, the receipt | Only the lead's count, and the coordinator refuses others'. A follower keeps what it publishes until the lead says that it is saved. |
+| Fencing | As today, by incarnations. A receiver also ignores the words of a member that no longer has it in its share, and all that comes from a deleted one. Links to a deleted member are dropped, with its credit, or no checkpoint could be sealed. |
+| Checkpoints | Every member takes its own, and a commit needs them all. A muted channel keeps only its last key and whether it is closed, so that it refuses the same sends. |
+| Results, logs, counts, the receipt | Only the lead's count, and the coordinator refuses others'. A split follower keeps nothing that it publishes. A standby keeps a result's bytes until its lead has *stored* them, and then the blob's name until it is saved, as `Results` does with withheld ones. |
 | The end | In the census, each end of a channel counts once for each shard at its other end. A follower that waits for a digest waits for its lead, for `StallFinder`. |
 | Placement | Members never share a machine, unless there are too few. Then a standby is deleted, and split copies share. |
 
@@ -62,8 +65,8 @@ That adds one hop to a follower's words. `night` sends far enough ahead to hide 
 and it answers as soon as it is level, which is about one hop of work. It offers its unsaved results, and those that were saved are compared by name and hash. Nothing is fetched, restored or resent.
 If both are lost, the standby is deleted and the lead restored. If the new lead is lost too, it is restored from its own checkpoint, and ignores the digests in that.
 
-**Forking** makes a copy in a running program. Shards that may be forked keep digests from the start, and their log of them until each commit. Between a commit and the next call, one entry adds a shard whose checkpoint is its parent's committed one,
-and gives it a share. Senders start its link with a copy of the parent's log and credit, and so does the lead with its digests. **A sender that is restored before the next commit sends the copy what it had stored for the parent.**
+**Forking** makes a copy in a running program. Shards that may be forked keep digests from the start, and a log of those since their committed checkpoint, which their interim checkpoints hold too. Between a commit and the next call, one entry adds a shard whose checkpoint is its parent's committed one,
+and gives it a share. Senders start its link with a copy of the parent's log and credit, and so does the lead with its digests. A *sender* here is any shard with a link to the parent, since the credit from its receivers is in their logs. **A sender that is restored before the next commit sends the copy what it had stored for the parent.**
 The copy sends the checkpoint's stored batches that are in its share, and expects digests from where that checkpoint had got. To its receivers this is a recovery. A parent that gives a share away mutes it. Shares are only ever divided, since a muted channel has no position to go on from.
 
 ## Finding what to copy

@@ -84,8 +84,8 @@ The sweep goes on to the next object. Frames stay on the heap: one suspension fo
 
 **Other shapes** are entries in the same blocks, served one at a time through `Protocol.dispatch`. `Selective` objects and `Idem.serve` take runs of one. Spools and overdrafts keep their logic, and hold blocks.
 
-**On demand.** An object is passed over while all its receivers have unserved words from it. It must have some, all in its shard, and no publisher, task, child or reply to give. Its class must take under a quarter of the shard's time.
-It runs when a receiver runs dry, or one of its own inboxes is half full. It runs for as long as it can if an `Inquiry` reaches it, or a commit finds that the shard has done nothing. Until then its shard is idle, but counts as busy in the census. So a period waits as strikes, which are a thirtieth of the bytes of its assessments (computed). This saves checkpoints more than it saves the collector.
+**On demand.** An object is passed over while all its receivers have unserved words from it. It must be wired, and have receivers other than itself, all in its shard. Its calls to itself don't count. It must have no publisher, task, child or reply to give. Its class must take under a quarter of the shard's time.
+It runs when a receiver runs dry, or one of its own inboxes holds half of the credit *that its sender was last given*, which may be far less than the next window. It runs for as long as it can if an `Inquiry` reaches it, or a commit finds that the shard has done nothing. Until then its shard is idle, but counts as busy in the census. So a period waits as strikes, which are a thirtieth of the bytes of its assessments (computed). This saves checkpoints more than it saves the collector.
 
 **Credit** stays with each channel, with today's windows. A shared window would let one blocked object starve its neighbours.
 
@@ -95,8 +95,12 @@ A round may take 32 requests a sender, or 32,768 if that is more. The sort took 
 
 ## Tasks
 Consecutive tasks of one function share a *slab*: up to 512 of them, or 64 KiB, with one array of arguments and one of results. The program's future is a small handle with the slab and an index, and is never written again. It gets a `Cell` only
-if it is put in a message. The collector frees a slab with its last handle, and a checkpoint seals a slab's arguments as they lie. It rebuilds one that is mostly dead, as `SavedTasks` does. A task that is awaited runs first, and then the rest of its slab for up to a slice, so the cohort's other objects need not suspend.
+if it is put in a message. The queue holds a slab until all its tasks have finished. After that the collector frees it with its last handle. A checkpoint seals a slab's arguments as they lie, and the results that [must be stored](staggered-checkpoints.md).
+It compacts a slab that is mostly dead in place, keeping each task's index, since handles don't change. A task that is awaited runs first, and then the rest of its slab for up to a slice, so the cohort's other objects need not suspend.
 Large or long tasks get a slab each, and a loan is a range of a slab.
+
+A result's size is not known when its slab is formed, and one handle keeps all of a slab's results. So results count towards the 64 KiB, a slab takes no more tasks once it is past that, and a function whose results were that large
+gets a slab for each task. Results past a slab's 64 KiB count as backlog until a checkpoint has seen which are dead.
 
 Blocks would be 8 ns faster. But a future may be read twice, so only a checkpoint's traversal could free them, and they held 1.4 GB more.
 
@@ -127,7 +131,7 @@ With its tasks, its garbage and sampling in vectors, `million-short` should take
 | `BlockPool`, `Blocks`, `Mentions` | `Buffers`, `WordQueue`, `Piece`, `HeldBatches` |
 | `SendTable`, `Sealer`, and stubs as cursors | `Outbox`, `Outlet`, `BatchWriter`, `Shortcut` |
 | `ReceiveTable`, `QueueImage` | `Inbox`, `Inboxes`, `OpenRun`, `SavedQueue`, `Post`, `PostImage` |
-| `ObjectTable`, `ReadySet`, `CohortLoopWriter` | `RunServer`, `RunLoopWriter`, `Run`, and the turns of `Population` |
+| `ObjectTable` (`snapshot` has a class of that name, so rename one), `ReadySet`, `CohortLoopWriter` | `RunServer`, `RunLoopWriter`, `Run`, and the turns of `Population` |
 | `TaskSlab`, `TaskHandle` | `OwnTask`, `SavedTasks`; `Task` stays for one that is suspended |
 
 ## Rejected

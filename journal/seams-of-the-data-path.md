@@ -72,7 +72,7 @@ public interface Queues {
     int rowFrom(int slot, long sender); // Or -1.
     void discard(int slot);
 
-    /** For running on demand: whether a local receiver has run dry, or one of its own inboxes is half full. */
+    /** For running on demand: whether a local receiver has run dry, or one of its own inboxes holds half of the credit last given. */
     boolean isInDemand(int slot);
 }
 
@@ -88,7 +88,7 @@ public final class Cursor extends WordReader {
 public interface QueueImages {
     /** Counts the unserved bytes from lower ranks that have no stamp of this epoch. It walks nothing. */
     long bytesToStore(int epoch);
-    /** Leaves out the blocks with that stamp, or none if it is 0. Says whether there were any. */
+    /** Leaves out each queue from its first block with that stamp, or nothing if it is 0. Says whether it did, and marks those groups as changed. */
     boolean write(CheckpointParticipant.Draft draft, int stampToLeaveOut);
     /** The census's sum over channels. It is kept as positions change. */
     long imbalance();
@@ -107,10 +107,11 @@ public interface Turns {
     Cell newFuture(int slot, String callee, String method, boolean halted);
 }
 
-/** What Checkpoints reads. A group is 256 slots, and a turn or an arrival makes its group dirty. */
+/** What Checkpoints reads. A group is 256 slots, and any change to their objects or rows is a change to it. */
 public interface ObjectGroups {
     int groups();
-    boolean takeDirty(int group);
+    /** Grows with each change. Checkpoints compares it with that of the image that it builds on, so reading it clears nothing. */
+    long version(int group);
     long[] counters(int group);
     @Nullable Object heapOf(int slot); // State, statics and frames, as ObjectHeap gives them.
 }
