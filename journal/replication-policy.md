@@ -19,6 +19,9 @@ A save waits only for the majority. If it also waited for the machine that does 
 
 The cost is that the voters' disks bound the cluster's results: each holds four fifths of them or more, and three full voters stop all saves, however much room the others have. The message says to drain one.
 
+`bench/run medium --nodes 8 --heap 800m` took 172 and 134 core-seconds before this change and the [confirmations](confirming-to-the-holders.md), and 176 and 147 after, run alternately. Other work overloaded the machine
+several times over, so that shows no more than that the cost is not gross. A large upload was not timed. Its client sends five copies in place of three, and each voter takes four fifths of it, where any node took three shares in as many as there are nodes.
+
 ## While a new voter is still copying
 A blob on voters A, B and C is on two of five once A's seat has gone to an empty F. The group then survives the loss of B and C, and the blob may not.
 
