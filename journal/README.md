@@ -57,6 +57,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
+- [store-for-terabytes](store-for-terabytes.md): a design, not yet built, for blobs as lists of chunks and for one list of each run's results.
 
 ## Placement
 - [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.
@@ -125,7 +126,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
+- [finding-loops](finding-loops.md): how plain loops get into vectors with the same bits, polls and frames, and what comes next.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
+- [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.
