@@ -15,9 +15,9 @@ Each round of hand-written masks found more, so there are probably others. All f
 ## What held
 | part | what was tried |
 | --- | --- |
-| Copies | `ChurnTest` starts with 1 to 8 machines. While a run saves, and after it, it adds, removes, pauses, restarts and empties machines, and destroys a minority of the voters with some of the others. It strikes as soon as `status` says settled, and checks then that a majority of the voters has every blob. CHURN |
+| Copies | `ChurnTest` starts with 1 to 8 machines. While a run saves, and after it, it adds, removes, pauses, restarts and empties machines, and destroys a minority of the voters with some of the others. It strikes as soon as `status` says settled, and checks then that a majority of the voters has every blob. It held for 64 seeds, and for 40 more with the dropping of surplus copies. The one stall that it met is below. |
 | Recovery | On three processes, six running runs were cancelled, two voters went back to a backup in which they ran, and the third lost its seat. `cluster recover` gave every run its phase, its number of results and its key. |
-| The queue | Read: an attempt's end fences its saves, and the next attempt's owners close the replay gate. A key is decided in the ledger. `logs --follow` takes a queued run for running. No queued run was staged on real processes. |
+| The queue | Read: an attempt's end fences its saves, and the next attempt's owners close the replay gate. A key is decided in the ledger. On three processes, a queued run was cancelled, and another waited through the loss of a node and its folder, and finished, while `logs --follow` waited for it. A recovery from a backup with a queued run was only read. |
 | `verify` | Eleven edits of a manifest, and a missing result. A cut manifest is refused. Eight edits and the missing result are called different. The other two are below. |
 | The torn tail | A sector of zeros in the middle of a lone voter's log, with 72 KB of confirmed entries after it. The log was cut there, the disk's mark kept the group from starting, and a recovery found all the results. |
 | The importer | Read. `results --data` on a folder of format 0 without its index gives the log's runs, and without its log too, exits with 2. |

@@ -9,4 +9,4 @@ The control group would have outlived the loss of any one folder, and the result
 
 **Fix.** While all nodes are on one machine, and several of them vote, each disk is a failure domain for copies. Seats are still placed by machine. If the folders share a disk, that takes up to five times the room, as with `cluster up`.
 
-**Test.** `ReplicationPolicyTest.aGroupOnOneMachineSavesOnAMajorityOfItsDisks`.
+**Test.** `ReplicationPolicyTest.aGroupOnOneMachineSavesOnAMajorityOfItsDisks`. On the same three processes each folder then had all 17 blobs, and the results were fetched whole after one was deleted.
