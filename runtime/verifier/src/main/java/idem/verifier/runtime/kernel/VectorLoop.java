@@ -15,29 +15,33 @@ import org.objectweb.asm.commons.Method;
 
 /**
  * Writes {@code int run(int count, captures...)}, which does as many whole vectors as fit in every array, and returns the
- * first lane that is left. So it never throws. An int is the same in all lanes, and stays a scalar.
+ * first lane that is left. So it never throws. An int that is not held as a long is the same in all lanes, and stays a scalar.
  */
-final class VectorLoop extends LaneLoop {
-    private static final Type VECTOR = Type.getObjectType(PACKAGE + "Vector");
-    private static final Type LONGS = Type.getObjectType(PACKAGE + "LongVector");
-    private static final Type DOUBLES = Type.getObjectType(PACKAGE + "DoubleVector");
+sealed class VectorLoop extends LaneLoop permits VectorSum {
+    static final Type VECTOR = Type.getObjectType(PACKAGE + "Vector");
+    static final Type LONGS = Type.getObjectType(PACKAGE + "LongVector");
+    static final Type DOUBLES = Type.getObjectType(PACKAGE + "DoubleVector");
+    private static final Type MASK = Type.getObjectType(PACKAGE + "VectorMask");
     private static final Type SPECIES = Type.getObjectType(PACKAGE + "VectorSpecies");
     private static final Type OPERATORS = Type.getObjectType(PACKAGE + "VectorOperators");
     private static final Type UNARY = Type.getObjectType(PACKAGE + "VectorOperators$Unary");
-    private static final Type BINARY = Type.getObjectType(PACKAGE + "VectorOperators$Binary");
+    static final Type BINARY = Type.getObjectType(PACKAGE + "VectorOperators$Binary");
     private static final int AVX_512_LANES = 8;
 
-    private final VectorUnit unit;
+    final VectorUnit unit;
 
     VectorLoop(Type[] captures, List<Step> steps, VectorUnit unit) {
-        super(unit.inside(), captures, steps);
+        this("Kernel", captures, steps, unit);
+    }
+
+    VectorLoop(String name, Type[] captures, List<Step> steps, VectorUnit unit) {
+        super(unit.inside(), name, captures, steps);
         this.unit = unit;
     }
 
     @Override
     void writeBody(GeneratorAdapter code) {
-        // Deep inside a caller, the JIT's limits on inlining would leave some vectors as objects.
-        code.visitAnnotation("Ljdk/internal/vm/annotation/DontInline;", true).visitEnd();
+        forbidInlining(code);
         Label done = code.newLabel();
         code.push(0);
         int lane = keepInt(code);
@@ -97,6 +101,14 @@ final class VectorLoop extends LaneLoop {
                 loadOperand(code, step, 0);
                 reinterpret(code);
             }
+            case SELECT_LONG, SELECT_DOUBLE -> select(code, step);
+            case EQUAL_LONGS, LESS_LONG, EQUAL_DOUBLES, LESS_DOUBLE, AT_MOST_DOUBLE -> {
+                String operator = step.operation().vectorOperator;
+                loadOperand(code, step, 0);
+                loadOperator(code, operator);
+                loadOperand(code, step, 1);
+                code.invokeVirtual(holder(operands[0]), method("compare", MASK, unit.typeOfOperator(operator), VECTOR));
+            }
             default -> applyOperator(code, step);
         }
     }
@@ -121,8 +133,26 @@ final class VectorLoop extends LaneLoop {
         return switch (scalar.getSort()) {
             case Type.LONG -> LONGS;
             case Type.DOUBLE -> DOUBLES;
+            case Type.BOOLEAN -> MASK;
             default -> scalar;
         };
+    }
+
+    /** Deep inside a caller, the JIT's limits on inlining would leave some vectors as objects. */
+    static void forbidInlining(GeneratorAdapter code) {
+        code.visitAnnotation("Ljdk/internal/vm/annotation/DontInline;", true).visitEnd();
+    }
+
+    private void select(GeneratorAdapter code, Step step) {
+        Type type = step.operation().result();
+        loadOperand(code, step, 2);
+        loadOperand(code, step, 1);
+        loadOperand(code, step, 0);
+        if (!stepOf(step.operands().getFirst()).operation().operands()[0].equals(type)) {
+            loadSpecies(code, holder(type));
+            code.invokeVirtual(MASK, method("cast", MASK, SPECIES));
+        }
+        code.invokeVirtual(holder(type), method("blend", holder(type), VECTOR, MASK));
     }
 
     private void applyOperator(GeneratorAdapter code, Step step) {
@@ -173,7 +203,7 @@ final class VectorLoop extends LaneLoop {
         code.invokeVirtual(LONGS, method("lanewise", LONGS, BINARY, LONG_TYPE));
     }
 
-    private void loadOperator(GeneratorAdapter code, String name) {
+    final void loadOperator(GeneratorAdapter code, String name) {
         code.getStatic(OPERATORS, name, unit.typeOfOperator(name));
     }
 
@@ -185,7 +215,7 @@ final class VectorLoop extends LaneLoop {
         code.invokeVirtual(LONGS, method("reinterpretAsDoubles", DOUBLES));
     }
 
-    private static Method method(String name, Type result, Type... parameters) {
+    static Method method(String name, Type result, Type... parameters) {
         return new Method(name, result, parameters);
     }
 }
