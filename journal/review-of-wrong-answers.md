@@ -15,13 +15,15 @@ Each round of hand-written masks found more, so there are probably others. All f
 ## What held
 | part | what was tried |
 | --- | --- |
-| Copies | `ChurnTest` starts with 1 to 8 machines. While a run saves, and after it, it adds, removes, pauses, restarts and empties machines, and destroys a minority of the voters with some of the others. It strikes as soon as `status` says settled, and checks then that a majority of the voters has every blob. It held for 64 seeds, and for 40 more with the dropping of surplus copies. The one stall that it met is below. |
+| Copies | `ChurnTest` starts with 1 to 8 machines. While a run saves, and after it, it adds, removes, pauses, restarts and empties machines, and destroys a minority of the voters with some of the others. It strikes as soon as `status` says settled, and checks then that a majority of the voters has every blob. It held for 64 seeds, and for 120 more once surplus copies were dropped, which happened in 6 of the 24 seeds that were counted. The one stall that it met is below. |
+| Dropping surplus copies | Read. The leader checks the holders against its own policy before it commits. A node that restarts gives every copy a new stamp, so a late order to delete finds no match. |
 | Recovery | On three processes, six running runs were cancelled, two voters went back to a backup in which they ran, and the third lost its seat. `cluster recover` gave every run its phase, its number of results and its key. |
 | The queue | Read: an attempt's end fences its saves, and the next attempt's owners close the replay gate. A key is decided in the ledger. On three processes, a queued run was cancelled, and another waited through the loss of a node and its folder, and finished, while `logs --follow` waited for it. A recovery from a backup with a queued run was only read. |
 | `verify` | Eleven edits of a manifest, and a missing result. A cut manifest is refused. Eight edits and the missing result are called different. The other two are below. |
 | The torn tail | A sector of zeros in the middle of a lone voter's log, with 72 KB of confirmed entries after it. The log was cut there, the disk's mark kept the group from starting, and a recovery found all the results. |
 | The importer | Read. `results --data` on a folder of format 0 without its index gives the log's runs, and without its log too, exits with 2. |
 | C2's comparisons | 27 forms: pairs of tests in `do` loops and in two loops, method references, `compareTo` and bounds checks. Five were wrong in plain Java, and none after the rewrites. The loops were right in plain Java too, so they show little. |
+| Sums in vectors | 70 loops: odd bounds, other objects' fields, overridden helpers, variables that pass between turns, ties, NaNs, signed zeros, casts and shifts, with counters near both ends of `int`. 23 were vectorized. One node with `idem.kernels.eager` gave the reference's bits for all, on one processor. The switch to vectors after a trial was not run. |
 | Tables | The text, hash and equality of files, splits, tables and columns; `InputFile.read` into a constant, which is refused, and into a shared value. The reference and one node agreed on all. |
 | Logs and traces | A logger of the program's own, and a supplier or a `toString` that changes a constant, are refused. Exceptions that count the calls of `getCause`, `getMessage`, `toString` and `getStackTrace` gave the same counts on the reference, on one node and in `verify`. |
 
@@ -42,6 +44,7 @@ Each round of hand-written masks found more, so there are probably others. All f
 | `StrandedResultsTest` | As strict, by reading. A saved result is planted with the confirmation that a real save now leaves, which `DurabilityTest` shows, though only in the simulator. An open bug became a passing case, and one case is new. |
 | `FindingsTest` | As strict, by reading. The three cases were of a mechanism that has gone. The one that is left asserts both outcomes. |
 | `SavedCopiesTest` | As strict, by reading. The ledger ends up with the same holders, and no assertion changed. |
+| `RepairerTest.aFourthCopyGoesOnceTheHolderThatWasAwayIsBack` | Sound, by reading. It was an open bug's test, whose two seconds only bounded the wait for a failure. It now waits 30 s, as the class's other cases do, for exactly three copies, and also asks that the record names those. |
 | `OldBugs.drainWithASlowLog` | As strict. Its time limit is the same, and `OldBugsTest` still sees it fail with the old bug planted. |
 | `DownloadsTest` | As strict, by reading. It asks for a remark on each of the 60 results, and for as few waits. `RunsInTroubleTest` has the exit code. |
 | `HealthTest` | As strict, by reading. Its count after a reset leaves out a client's connection, which the reset does not break. Those with nodes count whichever end opened them, within the same bounds. |
