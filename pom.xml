@@ -24,6 +24,7 @@
     <module>runtime/cluster</module>
     <module>public/oasis</module>
     <module>public/testkit</module>
+    <module>public/client</module>
     <module>tools/cli</module>
     <module>bench</module>
     <module>testing/audit</module>
@@ -54,6 +55,8 @@
       <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-client</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId><version>2.13.2</version></dependency>
       <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-bom</artifactId><version>${asm.version}</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.21.Final</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>org.apache.commons</groupId><artifactId>commons-math3</artifactId><version>3.6.1</version></dependency>

@@ -46,6 +46,7 @@ public final class IdemCommand {
             ResultsCommand.class,
             VerifyCommand.class,
             CancelCommand.class,
+            ServeCommand.class,
             SimulateCommand.class,
             GenerateCommand.class);
 

@@ -35,6 +35,11 @@ final class JsonOption {
         added.put("identity", identity);
     }
 
+    /** Has the JSON say how the run ended, which tells a run's failure from the command's own. */
+    void namePhase(String phase) {
+        added.put("phase", phase);
+    }
+
     /** Returns the JSON of a command's error, with what the command had added to its summary by then. */
     static Json withAdded(Json error, CommandSpec failed) {
         for (CommandSpec mixin : failed.mixins().values()) {

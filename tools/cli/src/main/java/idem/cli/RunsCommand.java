@@ -30,6 +30,9 @@ final class RunsCommand extends ClientCommand {
     @Option(names = "--key", paramLabel = "KEY", description = "Only the one with this key.")
     private @Nullable String key;
 
+    @Option(names = "--run", paramLabel = "RUN", description = "Only the one with this number or identity.")
+    private @Nullable String named;
+
     @Override
     Duration patience() {
         return StatusCommand.PATIENCE;
@@ -41,11 +44,18 @@ final class RunsCommand extends ClientCommand {
         if (!known.containsAll(phases)) {
             throw CommandException.badUsage("--phase takes some of " + String.join(", ", known));
         }
-        var list = new RunList(cluster.warnOfForgotten(client, stderr()).runs().stream()
-                .filter(this::isWanted)
-                .toList());
+        var list =
+                new RunList(candidates(client).stream().filter(this::isWanted).toList());
         json.print(list.text(), list.json());
         return ExitCode.DONE;
+    }
+
+    private List<RunStatus> candidates(ClusterClient client) throws IOException {
+        if (named == null) {
+            return cluster.warnOfForgotten(client, stderr()).runs();
+        }
+        RunOption run = RunOption.naming(named);
+        return List.of(run.find(cluster.checkedStatus(client, run, stderr())));
     }
 
     private boolean isWanted(RunStatus run) {

@@ -76,7 +76,9 @@ final class SubmittedRun {
             throwIfOverdue(why);
             Errors.warn(err, "still waiting for run " + id + ": " + why);
         });
-        return summary(follow(out, manifest, err))
+        End end = follow(out, manifest, err);
+        json.namePhase(StatusReport.word(end.status().verdict()));
+        return summary(end)
                 .print(err, json, out == null ? "the cluster" : out.folder().toString());
     }
 

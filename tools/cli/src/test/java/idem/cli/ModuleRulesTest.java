@@ -37,6 +37,7 @@ class ModuleRulesTest {
     @Test
     void eachModuleSeesOnlyThoseBeforeIt() {
         seesOnly("api");
+        seesOnly("client");
         seesOnly("workloads");
         seesOnly("codecs", "api");
         seesOnly("verifier", "api");

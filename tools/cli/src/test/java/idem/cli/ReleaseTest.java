@@ -62,8 +62,25 @@ class ReleaseTest {
     }
 
     @Test
-    void theApiAndTheTestKitComeWithSourcesAndJavadoc() {
-        for (String artifact : List.of("idem-api", "idem-testkit")) {
+    void itsPythonPackageFindsItsCommand() throws Exception {
+        String script = """
+                import idem
+                with idem.Client() as client:
+                    try:
+                        client.runs()
+                    except idem.BadInputError as error:
+                        print(error.report)
+                """;
+        Files.writeString(folder.resolve("script.py"), script);
+
+        assertThat(succeed("PYTHONPATH=$(echo 'R&D tools'/idem-*/python) python3 script.py"))
+                .startsWith("idem: ")
+                .contains("idem-cluster");
+    }
+
+    @Test
+    void theApiTheClientAndTheTestKitComeWithSourcesAndJavadoc() {
+        for (String artifact : List.of("idem-api", "idem-client", "idem-testkit")) {
             Path files = folder.resolve("dist/maven/dev/idem").resolve(artifact).resolve(VERSION);
             for (String suffix : List.of(".pom", ".jar", "-sources.jar", "-javadoc.jar")) {
                 assertThat(files.resolve(artifact + "-" + VERSION + suffix)).isNotEmptyFile();
@@ -74,7 +91,7 @@ class ReleaseTest {
     @Test
     void thePagesShowThisVersion() throws IOException {
         var shown = Pattern.compile("idem-(?:[a-z]+</artifactId><version>|[a-z]+:)?(\\d+\\.\\d+\\.\\d+)");
-        for (String page : List.of("README.md", "docs/installing.md", "docs/tutorial.md", "docs/testing.md")) {
+        for (String page : List.of("README.md", "docs/clients.md", "docs/installing.md", "docs/tutorial.md", "docs/testing.md")) {
             assertThat(shown.matcher(Files.readString(SOURCES.resolve(page))).results())
                     .as(page)
                     .extracting(match -> match.group(1))

@@ -1,0 +1,82 @@
+package idem.client;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A program, with what it is to be run on. It is immutable, so one can be the base of many variants. */
+public final class Submission {
+    private final String program;
+
+    /** Each value by what comes before its {@code =} on the command line. */
+    private final Map<String, String> options;
+
+    private Submission(String program, Map<String, String> options) {
+        this.program = program;
+        this.options = options;
+    }
+
+    /** Takes the program in a jar. */
+    public static Submission ofJar(Path jar) {
+        return new Submission(jar.toAbsolutePath().toString(), Map.of());
+    }
+
+    /** Takes a bundled example, such as {@code hello} or {@code catloss}. */
+    public static Submission ofExample(String name) {
+        return new Submission(Objects.requireNonNull(name), Map.of());
+    }
+
+    /** Chooses among a jar's programs, by its class's simple or full name. */
+    public Submission entry(String className) {
+        return with("--program", className);
+    }
+
+    /** Names the folder of files that the program reads. */
+    public Submission input(Path folder) {
+        return with("--input", folder.toString());
+    }
+
+    /**
+     * Replaces or adds a row of the input's {@code settings.csv}, for this run only.
+     *
+     * @throws IllegalArgumentException if the key has {@code =} in it
+     */
+    public Submission set(String key, String value) {
+        if (key.contains("=")) {
+            throw new IllegalArgumentException(
+                    "the setting " + key + " has '=' in its name, so it can only be set in settings.csv");
+        }
+        return with("--set=" + key, value);
+    }
+
+    /** Says what lists call the run. */
+    public Submission name(String name) {
+        return with("--name", name);
+    }
+
+    /** Makes a retry safe: if a run has this key already, {@link IdemClient#submit} returns that run. */
+    public Submission key(String key) {
+        return with("--key", key);
+    }
+
+    /** Lets the run leave the queue before those with lower numbers. The default is 0. */
+    public Submission priority(int priority) {
+        return with("--priority", Integer.toString(priority));
+    }
+
+    List<String> arguments() {
+        List<String> arguments = new ArrayList<>();
+        options.forEach((option, value) -> arguments.add(option + "=" + value));
+        arguments.addAll(List.of("--detach", "--", program));
+        return arguments;
+    }
+
+    private Submission with(String option, String value) {
+        Map<String, String> changed = new LinkedHashMap<>(options);
+        changed.put(option, Objects.requireNonNull(value));
+        return new Submission(program, changed);
+    }
+}

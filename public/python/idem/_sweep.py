@@ -1,0 +1,104 @@
+"""Runs one program with many settings."""
+
+import hashlib
+import itertools
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import quote
+
+from ._client import Client, Run, Setting, StrPath, as_text
+from ._errors import BadInputError, IdemError, RefusedError, RunFailedError
+from ._records import Outcome
+
+_LONGEST_LABEL = 100
+
+# Any other error, such as a cluster that is down, would only be met again by each later variant.
+_OF_ONE_VARIANT = (BadInputError, RefusedError, RunFailedError)
+
+
+@dataclass(frozen=True)
+class Variant:
+    """One run of a sweep, which succeeded."""
+
+    settings: dict[str, Setting]
+    run: Run
+    outcome: Outcome
+
+
+class SweepError(IdemError):
+    """Some of a sweep's variants failed. The others have run to their ends."""
+
+    def __init__(self, report: str, finished: Iterable[Variant] = (), failed: Iterable[tuple[dict[str, Setting], IdemError]] = ()) -> None:
+        super().__init__(report)
+        self.finished = list(finished)
+        self.failed = list(failed)
+        """The settings and the error of each that failed."""
+
+
+def grid(**values: Iterable[Setting]) -> list[dict[str, Setting]]:
+    """Returns every combination of the settings' values. The last setting changes fastest."""
+    for row, choices in values.items():
+        if isinstance(choices, str):
+            raise BadInputError(f"grid takes a list of values for {row}, such as [{choices!r}]")
+    return [dict(zip(values, combination)) for combination in itertools.product(*values.values())]
+
+
+def sweep(
+    client: Client,
+    program: StrPath,
+    variants: Iterable[Mapping[str, Setting]],
+    *,
+    out: StrPath,
+    input: StrPath | None = None,
+    entry: str | None = None,
+    name: str | None = None,
+    key: str | None = None,
+    priority: int = 0,
+) -> list[Variant]:
+    """Submits a run for each variant's settings, waits for all, and returns them in the order given.
+
+    Each has a label, such as `seed=1,rate=0.5`. Its results go to `out/LABEL`, its name is `name LABEL`, and its key
+    `key/LABEL`. So with a key, a sweep that is repeated or extended starts only the runs that the cluster lacks.
+    """
+    listed = [dict(settings) for settings in variants]
+    labels = [_label(settings) for settings in listed]
+    if repeated := [label for label, count in Counter(labels).items() if count > 1]:
+        raise BadInputError(f"the sweep has the variant {repeated[0]} more than once; list each once")
+    if key is not None and not key.strip():
+        raise BadInputError("the sweep's key is empty; give it one, or None")
+    by_label = dict(zip(labels, listed))
+    runs: dict[str, Run] = {}
+    errors: dict[str, IdemError] = {}
+    for label, settings in by_label.items():
+        try:
+            runs[label] = client.submit(
+                program,
+                input=input,
+                settings=settings,
+                entry=entry,
+                name=f"{name or Path(program).name} {label}",
+                key=key and f"{key}/{label}",
+                priority=priority,
+            )
+        except _OF_ONE_VARIANT as error:
+            errors[label] = error
+    finished = []
+    for label, run in runs.items():
+        try:
+            finished.append(Variant(by_label[label], run, run.wait(out=Path(out, label))))
+        except _OF_ONE_VARIANT as error:
+            errors[label] = error
+    if failed := [label for label in labels if label in errors]:
+        report = f"{len(failed)} of {len(labels)} variants failed, and the first was {failed[0]}:\n{errors[failed[0]].report}"
+        raise SweepError(report, finished, [(by_label[label], errors[label]) for label in failed])
+    return finished
+
+
+def _label(settings: Mapping[str, Setting]) -> str:
+    """Returns a name that is safe for a folder, and that no other settings have."""
+    label = ",".join(f"{quote(row, safe='')}={quote(text, safe='')}" for row, text in as_text(settings).items()) or "default"
+    if len(label) <= _LONGEST_LABEL:
+        return label
+    return f"{label[: _LONGEST_LABEL - 33]}+{hashlib.sha256(label.encode()).hexdigest()[:32]}"

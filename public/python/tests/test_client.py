@@ -1,0 +1,178 @@
+"""PythonClientTest runs these. It starts the cluster, and names it, the command and a jar of Pricing.java in the environment."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import chdir
+from pathlib import Path
+from zipfile import ZipFile
+
+import idem
+
+COMMAND = os.environ["TEST_COMMAND"]
+JAR = Path(os.environ["TEST_JAR"])
+PIDS = Path(os.environ["TEST_PIDS"])
+
+
+def started() -> list[int]:
+    return [int(pid) for pid in PIDS.read_text().split()]
+
+
+def is_alive(pid: int) -> bool:
+    """An orphan that has ended may stay a zombie, in a container that has nobody to reap it."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def live() -> list[int]:
+    return [pid for pid in started() if is_alive(pid)]
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline, "it did not come to pass in two minutes"
+        time.sleep(0.02)
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        PIDS.write_text("")
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.addCleanup(lambda: self.assertEqual(live(), [], "closing a client ends its processes"))
+        self.client = self.enterContext(idem.Client(command=COMMAND))
+
+    def submit(self, **settings: str | int | bool) -> idem.Run:
+        return self.client.submit(JAR, entry="Pricing", settings=settings)
+
+    def test_one_process_submits_waits_lists_and_reads_logs(self) -> None:
+        note = 'Zürich, "Q3" = 東京 ${HOME}'
+        run = self.client.submit(JAR, entry="Pricing", settings={"shares": 4, "note": note}, name="-Q3", key="q3")
+        outcome = run.wait(out=self.folder / "my results")
+
+        self.assertEqual({name: path.read_text("utf-8") for name, path in outcome.files.items()}, {"note.txt": note, "price.txt": "15"})
+        self.assertIn(outcome.receipt, (self.folder / "my results.manifest").read_text("utf-8"))
+        self.assertEqual(run.fetch(self.folder / "again")["price.txt"].read_text(), "15")
+        self.assertEqual(self.client.run(run.number), run)
+        self.assertEqual(self.client.runs(key="q3"), [run.status()])
+        self.assertEqual([(at.name, at.phase, at.results) for at in self.client.runs(name="Q3", phase="finished")], [("-Q3", "finished", 2)])
+        eventually(run.logs)
+        self.assertEqual([(line.object, line.request, line.text) for line in run.logs("pricer")], [("pricer", 1, f"note: {note}")])
+        self.assertEqual(len(started()), 1)
+
+    def test_a_used_process_gives_what_a_fresh_one_does_though_files_and_the_folder_change(self) -> None:
+        with chdir(self.folder):
+            self.client.submit("hello").wait()
+            for total, note in ((10, "nine"), (20, "nove")):
+                Path("in").mkdir(exist_ok=True)
+                Path("in/settings.csv").write_text(f"key,value\ntotal,{total}\n")
+                with ZipFile(JAR) as built, ZipFile("model.jar", "w") as rebuilt:
+                    for member in built.namelist():
+                        rebuilt.writestr(member, built.read(member).replace(b"none", note.encode()))
+                used = self.client.submit("model.jar", entry="Pricing", input="in").wait(out=f"used-{total}")
+                self.assertEqual((used.files["price.txt"].read_text(), used.files["note.txt"].read_text()), (str(total), note))
+            self.assertEqual(len(started()), 1)
+            line = [COMMAND, "submit", "model.jar", "--program=Pricing", "--input=in", "--out=fresh", "--json"]
+            fresh = json.loads(subprocess.run(line, check=True, capture_output=True).stdout)
+            manifest = Path("fresh.manifest").read_text().replace(fresh["identity"], used.details["identity"])
+            self.assertEqual(Path("used-20.manifest").read_text(), manifest)
+        with chdir(self.folder / "in"), self.assertRaisesRegex(idem.BadInputError, "model.jar is neither a jar file"):
+            self.client.submit("model.jar", entry="Pricing")
+
+    def test_failures_and_refusals_carry_the_report(self) -> None:
+        run = self.submit(shares=0)
+        with self.assertRaisesRegex(idem.RunFailedError, r"(?s)pricer halted.*ArithmeticException.*Pricing.java:\d+") as failed:
+            run.wait()
+        self.assertEqual((failed.exception.details["run"], failed.exception.details["traces"][0]["object"]), (run.number, "pricer"))
+        with self.assertRaisesRegex(idem.RefusedError, "nanoTime") as refused:
+            self.client.submit(JAR, entry="ByTheClock")
+        self.assertTrue(refused.exception.details["refusals"])
+        with self.assertRaisesRegex(idem.BadInputError, "'=' in its name"):
+            self.client.submit("hello", settings={"a=b": 1})
+        with self.assertRaisesRegex(idem.ProcessError, "can't start"):
+            idem.Client(command=self.folder / "nothing").runs()
+
+    def test_the_launchers_own_complaint_is_the_report(self) -> None:
+        launcher = self.folder / "idem"
+        launcher.write_text("#!/bin/sh\necho 'idem: no JDK 25 found' >&2\nexit 2\n")
+        launcher.chmod(0o700)
+        with self.assertRaisesRegex(idem.ProcessError, "(?s)exit code 2.*no JDK 25 found"):
+            idem.Client(command=launcher).runs()
+
+    def test_a_sweep_of_twenty_outlasts_a_failure_and_repeats_no_run(self) -> None:
+        variants = idem.grid(total=[60, 120, 180, 240], shares=range(1, 6))
+        with self.assertRaisesRegex(idem.SweepError, "(?s)1 of 3 variants failed.*shares=0.*ArithmeticException") as failed:
+            idem.sweep(self.client, JAR, [{"shares": 0}, *variants[:2]], entry="Pricing", out=self.folder, name="sweep", key="sweep")
+        self.assertEqual([settings for settings, _ in failed.exception.failed], [{"shares": 0}])
+
+        done = idem.sweep(self.client, JAR, variants, entry="Pricing", out=self.folder, name="sweep", key="sweep")
+
+        prices = [int(variant.outcome.files["price.txt"].read_text()) for variant in done]
+        self.assertEqual(prices, [total // shares for total in (60, 120, 180, 240) for shares in range(1, 6)])
+        self.assertEqual([variant.settings for variant in done], variants)
+        self.assertEqual([variant.run for variant in done[:2]], [variant.run for variant in failed.exception.finished])
+        self.assertEqual(done[1].outcome.files["price.txt"], self.folder / "total=60,shares=2/price.txt")
+        self.assertEqual(len(self.client.runs(name="sweep")), 21)
+
+    def test_any_text_has_a_folder_of_its_own_in_a_sweep(self) -> None:
+        notes = ["../up", "x" * 300 + "a", "x" * 300 + "b"]
+        done = idem.sweep(self.client, JAR, idem.grid(note=notes), entry="Pricing", out=self.folder, key="texts")
+        self.assertEqual([variant.outcome.files["note.txt"].read_text() for variant in done], notes)
+        self.assertEqual({variant.outcome.files["note.txt"].parent.parent for variant in done}, {self.folder})
+        with self.assertRaisesRegex(idem.BadInputError, "seed=1 more than once"):
+            idem.sweep(self.client, JAR, idem.grid(seed=[1, "1"]), out=self.folder)
+
+    def test_a_wait_ends_with_its_timeout_an_interrupt_a_crash_or_a_cancel(self) -> None:
+        run = self.submit(endless=True)
+        with self.assertRaises(idem.NotOverError):
+            run.wait(timeout=0)
+        with ThreadPoolExecutor() as threads:
+            threads.submit(eventually, (self.folder / "first").exists).add_done_callback(lambda _: os.kill(os.getpid(), signal.SIGUSR1))
+            self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.default_int_handler))
+            with self.assertRaises(KeyboardInterrupt):
+                run.wait(out=self.folder / "first")
+            self.assertEqual(live(), [])
+
+            waiting = threads.submit(run.wait, out=self.folder / "second")
+            eventually((self.folder / "second").exists)
+            os.kill(started()[-1], signal.SIGKILL)
+            with self.assertRaisesRegex(idem.ProcessError, "ended with signal 9 before it answered"):
+                waiting.result()
+
+            waiting = threads.submit(run.wait, out=self.folder / "third")
+            eventually((self.folder / "third").exists)
+            self.assertEqual(run.cancel().phase, "cancelled")
+            with self.assertRaises(idem.RunCancelledError):
+                waiting.result()
+
+        (idle,) = live()
+        os.kill(idle, signal.SIGKILL)
+        os.waitid(os.P_PID, idle, os.WEXITED | os.WNOWAIT)
+        self.assertEqual(run.status().phase, "cancelled", "a process that died while idle is replaced")
+
+    def test_a_killed_parent_leaves_no_process_though_a_fork_of_it_lives(self) -> None:
+        run = self.submit(endless=True)
+        self.addCleanup(run.cancel)
+        script = f"""
+import idem, os, sys
+run = idem.Client(command={COMMAND!r}).run({run.identity!r})
+if os.fork() == 0:
+    sys.stdin.read()
+    os._exit(0)
+run.wait(out={str(self.folder / "out")!r})
+"""
+        with subprocess.Popen([sys.executable, "-B", "-c", script], stdin=subprocess.PIPE) as parent:
+            eventually((self.folder / "out").exists)
+            waiter = started()[-1]
+            self.assertTrue(is_alive(waiter))
+            parent.kill()
+            eventually(lambda: not is_alive(waiter))

@@ -1,0 +1,168 @@
+package idem.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import idem.client.IdemClient;
+import idem.client.IdemException;
+import idem.client.IdemException.Kind;
+import idem.client.LogLine;
+import idem.client.Outcome;
+import idem.client.Run;
+import idem.client.RunStatus;
+import idem.client.RunStatus.Phase;
+import idem.client.Submission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TimeZone;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class JavaClientTest {
+    @TempDir
+    static Path shared;
+
+    private static ClientFixture fixture;
+    private static Submission pricing;
+
+    @TempDir
+    Path folder;
+
+    private IdemClient idem;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        fixture = ClientFixture.start(shared);
+        pricing = Submission.ofJar(fixture.jar()).entry("Pricing").set("total", "60");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        fixture.close();
+    }
+
+    @BeforeEach
+    void open() throws IOException {
+        Files.writeString(fixture.pids(), "");
+        idem = new IdemClient(fixture.cluster().folder(), fixture.command().toString(), _ -> {});
+    }
+
+    @AfterEach
+    void closingLeavesNoProcess() throws IOException {
+        idem.close();
+        assertThat(liveProcesses()).isEmpty();
+        assertThatIllegalStateException().isThrownBy(idem::runs);
+    }
+
+    @Test
+    void oneProcessRunsManyCommandsAndThisJvmIsLeftAsItWas() throws Exception {
+        Locale locale = Locale.getDefault();
+        TimeZone zone = TimeZone.getDefault();
+        Locale.setDefault(Locale.GERMANY);
+        TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+        try {
+            String note = "Zürich, \"Q3\" = 東京";
+            Submission keyed =
+                    pricing.set("shares", "4").set("note", note).name("Q3").key("java-q3");
+            Run run = idem.submit(keyed);
+            Outcome outcome = run.await(folder.resolve("out"));
+
+            assertThat(outcome.files()).containsOnlyKeys("note.txt", "price.txt");
+            assertThat(Files.readString(outcome.files().get("note.txt"))).isEqualTo(note);
+            assertThat(outcome.files().get("price.txt")).hasContent("15");
+            assertThat(folder.resolve("out.manifest")).content().contains(outcome.receipt());
+            assertThat(run.fetch(folder.resolve("again")).get("price.txt")).hasContent("15");
+            assertThat(idem.submit(keyed).identity()).isEqualTo(run.identity());
+            assertThat(idem.runWithKey("java-q3").map(Run::identity)).contains(run.identity());
+            assertThat(idem.runWithKey("nobody's")).isEmpty();
+            assertThat(idem.run(Long.toString(run.number())).status())
+                    .isEqualTo(new RunStatus(run.number(), run.identity(), "Q3", "java-q3", Phase.FINISHED, 2, ""))
+                    .isIn(idem.runs());
+            while (run.logs().isEmpty()) {
+                Thread.sleep(50);
+            }
+            assertThat(run.logs("pricer")).extracting(LogLine::text).containsExactly("note: " + note);
+            assertThat(Files.readAllLines(fixture.pids())).hasSize(1);
+            assertThat(Locale.getDefault()).isEqualTo(Locale.GERMANY);
+            assertThat(TimeZone.getDefault().getID()).isEqualTo("Asia/Tokyo");
+        } finally {
+            Locale.setDefault(locale);
+            TimeZone.setDefault(zone);
+        }
+    }
+
+    @Test
+    void failuresCarryTheReport() throws Exception {
+        Run failing = idem.submit(pricing.set("shares", "0"));
+
+        assertThat(failure(Kind.RUN_FAILED, failing::await))
+                .hasMessageContainingAll("pricer halted", "ArithmeticException", "Pricing.java:");
+        assertThat(failure(Kind.REFUSED, () -> idem.submit(pricing.entry("ByTheClock")))
+                        .json())
+                .contains("refusals", "nanoTime");
+        assertThat(failure(Kind.BAD_INPUT, () -> idem.submit(Submission.ofExample("--nothing"))))
+                .hasMessageContaining("neither a jar file nor an example");
+        try (var missing = new IdemClient(folder, folder.resolve("idem").toString(), _ -> {})) {
+            assertThat(failure(Kind.PROCESS_FAILED, missing::runs)).hasMessageContaining("can't start");
+        }
+    }
+
+    @Test
+    void aWaitEndsWithItsTimeoutAnInterruptACrashOrACancel() throws Exception {
+        Run run = idem.submit(pricing.set("endless", "true"));
+        failure(Kind.NOT_OVER, () -> run.await(null, Duration.ofMillis(1)));
+
+        var interrupted = new CompletableFuture<Throwable>();
+        beginWaiting(run, "first", interrupted).interrupt();
+        assertThat(interrupted.get()).isInstanceOf(InterruptedException.class);
+        assertThat(liveProcesses()).isEmpty();
+
+        var crashed = new CompletableFuture<Throwable>();
+        beginWaiting(run, "second", crashed);
+        liveProcesses().getFirst().destroyForcibly();
+        assertThat(crashed.get()).hasMessageContaining("ended with exit code 137 before it answered");
+
+        var cancelled = new CompletableFuture<Throwable>();
+        beginWaiting(run, "third", cancelled);
+        assertThat(run.cancel().phase()).isEqualTo(Phase.CANCELLED);
+        assertThat(((IdemException) cancelled.get()).kind()).isEqualTo(Kind.RUN_CANCELLED);
+    }
+
+    /** Returns once the wait has made its folder. */
+    private Thread beginWaiting(Run run, String out, CompletableFuture<Throwable> ending) throws InterruptedException {
+        Thread waiter = Thread.ofPlatform()
+                .start(() ->
+                        ending.complete(catchThrowableOfType(Exception.class, () -> run.await(folder.resolve(out)))));
+        while (!Files.exists(folder.resolve(out))) {
+            Thread.sleep(20);
+        }
+        return waiter;
+    }
+
+    private static IdemException failure(Kind kind, ThrowingCallable call) {
+        IdemException failure = catchThrowableOfType(IdemException.class, call);
+        assertThat(failure.kind()).as(failure.getMessage()).isEqualTo(kind);
+        return failure;
+    }
+
+    private static List<ProcessHandle> liveProcesses() throws IOException {
+        return Files.readAllLines(fixture.pids()).stream()
+                .map(pid -> ProcessHandle.of(Long.parseLong(pid)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+}
