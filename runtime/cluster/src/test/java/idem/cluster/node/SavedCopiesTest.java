@@ -38,8 +38,8 @@ class SavedCopiesTest {
         try (var cluster = new InProcessCluster(root, 3)) {
             growTo(cluster, 6);
             plant(cluster, 3, 4, 5, 0, 1, 2);
-            long first = restore(cluster, "first", 3, 4, 5);
-            save(cluster, "second", 0, 1, 2);
+            long first = restore(cluster, 1, 3, 4, 5);
+            restore(cluster, 2, 0, 1, 2);
             for (int disk = 3; disk < 6; disk++) {
                 List<Address> node = List.of(addressOf(cluster, disk));
                 cluster.kill(node);
@@ -154,13 +154,14 @@ class SavedCopiesTest {
         return cluster.recorded().indexOf(name) + 1;
     }
 
-    /** Only a recovery records a result that no majority of the voters holds. */
-    private static long restore(InProcessCluster cluster, String name, Integer... holders) {
+    /** Only a recovery records a result that no majority of the voters holds, and any five of the disks may be the voters. */
+    private static long restore(InProcessCluster cluster, long run, Integer... holders) {
         var result = new SavedResult("result", new BlobRef(SHA256, CONTENT.length, List.of(holders)));
         var stop = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
-        Request restore = new Request.Restore(new RunListing(1, name, null, stop, List.of(result), List.of()));
+        Request restore =
+                new Request.Restore(new RunListing(run, "run-" + run, null, stop, List.of(result), List.of()));
         InProcessCluster.await(() -> cluster.ask(restore) instanceof Reply.Done);
-        return 1;
+        return run;
     }
 
     private static Path copyOn(InProcessCluster cluster, int disk) {
