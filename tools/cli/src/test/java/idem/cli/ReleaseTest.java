@@ -91,7 +91,8 @@ class ReleaseTest {
     @Test
     void thePagesShowThisVersion() throws IOException {
         var shown = Pattern.compile("idem-(?:[a-z]+</artifactId><version>|[a-z]+:)?(\\d+\\.\\d+\\.\\d+)");
-        for (String page : List.of("README.md", "docs/clients.md", "docs/installing.md", "docs/tutorial.md", "docs/testing.md")) {
+        for (String page :
+                List.of("README.md", "docs/clients.md", "docs/installing.md", "docs/tutorial.md", "docs/testing.md")) {
             assertThat(shown.matcher(Files.readString(SOURCES.resolve(page))).results())
                     .as(page)
                     .extracting(match -> match.group(1))
