@@ -24,7 +24,7 @@ class Client:
     """
 
     def __init__(self, cluster: StrPath | None = None, *, command: StrPath = "idem") -> None:
-        self._cluster = Path(cluster or os.environ.get("IDEM_CLUSTER") or "idem-cluster").absolute()
+        self._cluster = Path(os.environ.get("IDEM_CLUSTER", "idem-cluster") if cluster is None else cluster).absolute()
         self._pool = Pool(os.path.abspath(command) if isinstance(command, os.PathLike) or os.sep in command else command)
 
     def submit(

@@ -14,6 +14,9 @@ from ._records import Outcome
 
 _LONGEST_LABEL = 100
 
+# If so many are turned away before one is accepted, the fault is most likely in what all share, such as the jar's path.
+_MOST_REFUSED_AT_FIRST = 3
+
 # Any other error, such as a cluster that is down, would only be met again by each later variant.
 _OF_ONE_VARIANT = (BadInputError, RefusedError, RunFailedError)
 
@@ -84,6 +87,8 @@ def sweep(
             )
         except _OF_ONE_VARIANT as error:
             errors[label] = error
+            if not runs and len(errors) == _MOST_REFUSED_AT_FIRST:
+                raise
     finished = []
     for label, run in runs.items():
         try:

@@ -123,6 +123,11 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(done[1].outcome.files["price.txt"], self.folder / "total=60,shares=2/price.txt")
         self.assertEqual(len(self.client.runs(name="sweep")), 21)
 
+    def test_a_sweep_of_a_missing_jar_does_not_try_every_variant(self) -> None:
+        with self.assertRaisesRegex(idem.BadInputError, "neither a jar file"):
+            idem.sweep(self.client, "missing.jar", idem.grid(seed=range(6)), out=self.folder)
+        self.assertEqual(len(started()), 3)
+
     def test_any_text_has_a_folder_of_its_own_in_a_sweep(self) -> None:
         notes = ["../up", "x" * 300 + "a", "x" * 300 + "b"]
         done = idem.sweep(self.client, JAR, idem.grid(note=notes), entry="Pricing", out=self.folder, key="texts")
