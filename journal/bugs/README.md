@@ -39,6 +39,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dashboard-shows-another-runs-receipt](dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
 - [data-folders-readable-by-all](data-folders-readable-by-all.md): Every user of a machine could read the results, programs and state.
 - [dead-arrays-fill-the-heap](dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
+- [dead-children-fill-the-references-heap](dead-children-fill-the-references-heap.md): Children that nobody held filled the reference's heap.
 - [dead-childrens-state-fills-the-heap](dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
 - [deep-operand-stack-fails-on-a-cluster](deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.

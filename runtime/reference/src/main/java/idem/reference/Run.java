@@ -14,8 +14,10 @@ import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.program.WiringRequest;
+import idem.verifier.runtime.Forwarder;
 import java.io.IOException;
 import java.lang.ref.Cleaner;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,7 +51,10 @@ final class Run {
     private final OptionalLong perturbation;
     private final Map<Long, Consumer<Served>> tracers;
     private final List<ActiveObject> wired = new ArrayList<>();
-    private final Map<Long, ActiveObject> callableChildren = new ConcurrentHashMap<>();
+
+    /** Only their references hold them, so the collection that finds a reference dead frees its child too. */
+    private final Map<Long, WeakReference<ActiveObject>> callableChildren = new ConcurrentHashMap<>();
+
     private final Map<Long, Promise<?>> wiringPromises = new HashMap<>();
     private final Set<String> published = new HashSet<>();
     private final Chronicle.ChildSums childSums = new Chronicle.ChildSums();
@@ -78,7 +83,6 @@ final class Run {
         do {
             motion.awaitStandstill(fullLanes);
         } while (!motion.isAborted() && widenSmallestFullLanes());
-        callableChildren.clear();
         synchronized (published) { // A result that was on its way to the sink at an abort has now arrived.
             motion.throwIfAborted();
         }
@@ -159,8 +163,9 @@ final class Run {
                 jitter);
 
         Object reference = address.heldBy(parent.id()).as(type);
-        Map<Long, ActiveObject> callable = callableChildren;
-        callable.put(id, child);
+        Forwarder.hold((Forwarder) reference, child);
+        Map<Long, WeakReference<ActiveObject>> callable = callableChildren;
+        callable.put(id, new WeakReference<>(child));
         CLEANER.register(reference, () -> callable.remove(id));
         child.start();
         return reference;
@@ -175,7 +180,10 @@ final class Run {
     }
 
     ActiveObject object(long id) {
-        return ObjectIds.isChild(id) ? Objects.requireNonNull(callableChildren.get(id)) : wired.get((int) id);
+        return ObjectIds.isChild(id)
+                ? Objects.requireNonNull(
+                        Objects.requireNonNull(callableChildren.get(id)).get())
+                : wired.get((int) id);
     }
 
     /** Returns a wired object's name, or null if there is none with that id. */

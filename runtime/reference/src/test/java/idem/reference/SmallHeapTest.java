@@ -22,6 +22,7 @@ class SmallHeapTest {
     @CsvSource(delimiter = '|', textBlock = """
             idem.examples.firehose.Firehose | requests,1500000 work,300 | 3
             idem.samples.Churn              | ''                        | 20001
+            idem.samples.Churn$OfFewLargeChildren | ''                  | 201
             """)
     void runsIn64MiB(String program, String settings, int objects) throws IOException {
         Process jvm = new ProcessBuilder(

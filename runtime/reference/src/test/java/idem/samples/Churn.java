@@ -22,11 +22,23 @@ public final class Churn implements Program {
         }
     }
 
+    /** Its children are so large that one collection must free them, with no time for a cleaner to run. */
+    public static final class OfFewLargeChildren implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            churn(wiring, 200, 2 << 20);
+        }
+    }
+
     @Override
     public void wire(Wiring wiring) {
+        churn(wiring, 20_000, 2048);
+    }
+
+    private static void churn(Wiring wiring, int children, int longs) {
         wiring.create("parent", Parent.class, () -> {
-                    for (int i = 0; i < 20_000; i++) {
-                        Idem.spawn(Child.class, (Integer size) -> new Heavy(new long[size]), 2048)
+                    for (int i = 0; i < children; i++) {
+                        Idem.spawn(Child.class, (Integer size) -> new Heavy(new long[size]), longs)
                                 .size()
                                 .get();
                     }

@@ -29,6 +29,9 @@ public abstract class Forwarder implements ObjectReference, Serializable {
     private Subclass subclass;
     private WiredReference target;
 
+    @SuppressWarnings("UnusedVariable") // It only keeps the child from the collector.
+    private @Nullable Object child;
+
     /** {@return an implementation of the interface that sends its requests to {@code target}} */
     public static <T> T of(Class<T> type, WiredReference target) {
         return type.cast(make(SUBCLASSES.get(type), target));
@@ -37,6 +40,11 @@ public abstract class Forwarder implements ObjectReference, Serializable {
     /** {@return one with the same interface as {@code model}} */
     public static Forwarder like(Forwarder model, WiredReference target) {
         return make(model.subclass, target);
+    }
+
+    /** Keeps the reference executor's child alive for as long as its reference is. */
+    public static void hold(Forwarder forwarder, Object child) {
+        forwarder.child = child;
     }
 
     public static WiredReference targetOf(Forwarder forwarder) {
