@@ -102,7 +102,7 @@ final class SumRuns {
     private int turns() {
         return switch (random.nextInt(4)) {
             case 0 -> random.nextInt(-3, 20);
-            case 1 -> 128 * random.nextInt(1, 5) + random.nextInt(-9, 18);
+            case 1 -> 64 * random.nextInt(1, 9) + random.nextInt(-9, 18);
             default -> random.nextInt(3000);
         };
     }

@@ -21,11 +21,11 @@ import org.objectweb.asm.Type;
  */
 public final class SumKernel {
     /** Shorter loops don't ask. */
-    public static final int FEWEST_TURNS = 128;
+    public static final int FEWEST_TURNS = 64;
 
     /**
-     * Uses vectors from the first call, with no trial, so that tests can be sure of running them. It is off because they may be
-     * slower, and at first always are. See {@code journal/finding-loops.md}.
+     * Uses vectors from the first call, with no trial. That gains no speed, only the certainty that they ran, so turn it on
+     * in tests of them. It is off because they may be slower than scalars, and until C2 has compiled them always are. See {@code journal/finding-loops.md}.
      */
     private static final boolean EAGER = Boolean.getBoolean("idem.kernels.eager");
 
@@ -43,7 +43,10 @@ public final class SumKernel {
 
     private record Source(String captures, String steps) {}
 
-    /** The copies of a method share a kernel, and so do later runs of the program. */
+    /**
+     * The copies of a method share a kernel, and so do later runs and other programs with the same steps. That is safe only
+     * while steps are pure, and a kernel keeps nothing of its callers.
+     */
     private static final SequencedMap<Source, SumKernel> RECENT = new LinkedHashMap<>();
 
     private final Type[] captures;
@@ -118,6 +121,8 @@ public final class SumKernel {
                     .name("kernel-trial")
                     .daemon()
                     .inheritInheritableThreadLocals(false)
+                    // A trial that can't be set up, as when memory is short, must not end the node.
+                    .uncaughtExceptionHandler((_, failure) -> SumTrial.report(failure))
                     .start(() -> VectorUnit.HERE.ifPresent(unit -> runTrial(unit, call)));
         }
     }

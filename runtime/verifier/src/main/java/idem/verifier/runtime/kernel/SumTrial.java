@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * the processor, the operations, the loop's length and its terms, and on whether the JIT kept the vectors in registers.
  */
 final class SumTrial {
-    private static final int[] LENGTHS = {SumKernel.FEWEST_TURNS, 512, 2048, 8192};
+    private static final int[] LENGTHS = {SumKernel.FEWEST_TURNS, 128, 512, 2048, 8192};
 
     /** With pauses that grow by a millisecond each, these last for seven seconds. */
     private static final int ROUNDS = 120;
@@ -61,10 +61,14 @@ final class SumTrial {
             return true;
         } catch (Throwable e) {
             verdicts.accept(SumKernel.NEVER);
-            System.getLogger(SumTrial.class.getName())
-                    .log(Level.WARNING, "a loop stays scalar, since its trial in vectors failed: {0}", e.toString());
+            report(e);
             return false;
         }
+    }
+
+    static void report(Throwable failure) {
+        System.getLogger(SumTrial.class.getName())
+                .log(Level.WARNING, "a loop stays scalar, since its trial in vectors failed: " + failure);
     }
 
     private void race(Call call, int distance, long[] scalarNs, long[] vectorNs) throws Throwable {

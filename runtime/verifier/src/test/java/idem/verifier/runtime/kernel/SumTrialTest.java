@@ -8,6 +8,7 @@ import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,7 +25,7 @@ class SumTrialTest {
     private double vectorTerm = 1;
 
     @ParameterizedTest
-    @CsvSource({"30, 0, 128", "30, 10000, 512", "30, 200000, 8192", "95, 0, 2147483647", "300, 0, 2147483647"})
+    @CsvSource({"30, 0, 64", "30, 10000, 512", "30, 200000, 8192", "95, 0, 2147483647", "300, 0, 2147483647"})
     void vectorsAreUsedFromTheLengthAtWhichTheyAreClearlyFaster(int termNs, int startNs, int fewestTurns)
             throws ReflectiveOperationException {
         vectorTermNs = termNs;
@@ -35,10 +36,18 @@ class SumTrialTest {
     }
 
     @Test
-    void vectorsThatGiveAnotherSumAreNeverUsed() throws ReflectiveOperationException {
+    void vectorsThatGiveAnotherSumAreReportedAndNeverUsed() throws ReflectiveOperationException {
         vectorTerm = 2;
+        List<String> lines = new ArrayList<>();
+        Logger log = Logger.getLogger(SumTrial.class.getName());
+        log.setFilter(line -> !lines.add(line.getMessage()));
+        try {
+            assertThat(runTrial()).isFalse();
+        } finally {
+            log.setFilter(null);
+        }
 
-        assertThat(runTrial()).isFalse();
+        assertThat(lines).singleElement().asString().contains("stays scalar", "vectors gave 128.0 and scalars 64.0");
         assertThat(verdicts).containsExactly(SumKernel.NEVER);
     }
 
