@@ -37,6 +37,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## The engine
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
+- [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
 - [channels-as-word-streams](channels-as-word-streams.md): numbering, hashing and dropping repeats, pair by pair.
 - [futures-by-pins](futures-by-pins.md): how long a future's value is kept, and how it reaches its holders.
@@ -57,6 +58,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
+- [store-for-terabytes](store-for-terabytes.md): a design, not yet built, for blobs as lists of chunks and for one list of each run's results.
 
 ## Placement
 - [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.
@@ -116,6 +118,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
+- [clients](clients.md): why the Python and Java clients hand command lines to a process that stays.
 - [a-release](a-release.md): the tarball, the one place for the version, and how a new project finds its jars.
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
@@ -127,6 +130,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [finding-loops](finding-loops.md): how plain loops get into vectors with the same bits, polls and frames, and what comes next.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
+- [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.

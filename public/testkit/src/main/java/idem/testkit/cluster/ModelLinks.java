@@ -134,6 +134,11 @@ final class ModelLinks implements Links {
                 .forEach(socket -> core.execute(() -> socket.fail("the connection was reset")));
     }
 
+    /** Counts the connections that {@link #reset} breaks, which a client's is not among. */
+    int connectionsWithNodes() {
+        return (int) open.stream().filter(socket -> socket.route != null).count();
+    }
+
     /** Counts the nodes that it has a connection with. */
     long peers() {
         return routes.keySet().stream().map(Route::address).distinct().count();
