@@ -36,7 +36,8 @@ so each figure is the best round of one run. Medians were 10 to 70% higher.
 
 Shorter loops gain less: 1.29 becomes 0.79 at 1,000 samples, 1.37 becomes 1.09 at 200, and 1.51 becomes 1.17 at 100. At 4 nothing changes.
 
-Runs of nodes with AVX-512 are below.
+In one node with AVX-512 on that machine, `small` with 10,000 and 30,000 samples took 34.4 and 84.9 core-seconds before, and 18.9 and 30.1 after, with the
+right bytes. So a further sample cost 2.0 ns before and 0.45 after, in one run each and under a load that varied. The target is 0.33.
 
 On a quiet 32-core EPYC without AVX-512, `small` with 10,000 samples took 52.5 to 62.2 core-seconds before and 57.3 to 60.7 after, and with 4 samples
 15.9 to 18.4 and 16.4 to 17.6, in three alternate runs. That is no change. `evening` did not end there within the 145 s that we allowed it, before or after.
