@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 
 /** Counts the copies of saved results by reading the nodes' disks, and not by asking the nodes. */
 record Copies(Site site) {
+    /** The copies that are kept in a cluster of so many machines, or of more than the last. */
+    private static final List<Integer> KEPT = List.of(0, 1, 2, 3, 4, 4, 5);
+
     static Path folderOf(LocalNode node) {
         return node.data().resolve("blobs").resolve("copies");
     }
@@ -26,19 +29,26 @@ record Copies(Site site) {
                 .collect(Collectors.toSet());
     }
 
-    void requireTwo(Set<String> results, List<LocalNode> nodes, String when) throws IOException {
+    /** Requires as many copies as make a majority of the voters, if there are so many of these nodes, and two at least. */
+    void requireQuorum(Set<String> results, List<LocalNode> nodes, String when) throws IOException {
+        int majority = Math.min(5, site.cluster().nodes().size()) / 2 + 1;
+        int wanted = Math.max(2, Math.min(majority, nodes.size()));
         for (String sha256 : results) {
-            if (count(sha256, nodes) < 2) {
-                site.logbook().breach(Promise.SAVED_STAYS, "result " + sha256 + " is on fewer than two disks " + when);
+            if (count(sha256, nodes) < wanted) {
+                site.logbook()
+                        .breach(
+                                Promise.SAVED_STAYS,
+                                "result " + sha256 + " is on fewer than " + wanted + " disks " + when);
             }
         }
     }
 
-    void awaitThree() throws IOException, InterruptedException {
+    void awaitRepair() throws IOException, InterruptedException {
+        int wanted = KEPT.get(Math.min(KEPT.size() - 1, site.cluster().nodes().size()));
         Set<String> results = saved();
-        site.await("three copies of every result", () -> {
+        site.await(wanted + " copies of every result", () -> {
             for (String sha256 : List.copyOf(results)) {
-                if (count(sha256, site.cluster().nodes()) >= 3) {
+                if (count(sha256, site.cluster().nodes()) >= wanted) {
                     results.remove(sha256);
                 }
             }

@@ -38,7 +38,7 @@ record DiskFaults(Site site, Copies copies) {
         damage.inflict(node);
         site.injector().restart(stopped);
         site.awaitWhole();
-        copies.awaitThree();
+        copies.awaitRepair();
     }
 
     void tear(LocalNode node) throws IOException {
@@ -108,14 +108,14 @@ record DiskFaults(Site site, Copies copies) {
         }
     }
 
-    /** Drains up to two nodes. When that returns, the others must hold every result twice, so these stop at once. */
+    /** Drains up to two nodes. When that returns, the others must hold a quorum of copies, so these stop at once. */
     void drainAndStop() throws IOException, InterruptedException {
         List<LocalNode> leaving = site.draw(Math.min(2, site.cluster().nodes().size() - 2));
         Set<String> saved = copies.saved();
         leaving.forEach(node -> site.client().drain(node.address(), true));
         leaving.forEach(node -> site.client().awaitDrained(node.address()));
         site.injector().kill(leaving);
-        copies.requireTwo(saved, site.others(leaving), "that stay, after a drain");
+        copies.requireQuorum(saved, site.others(leaving), "that stay, after a drain");
         site.linger(1_000, 3_000);
         site.injector().restart(leaving);
         leaving.forEach(node -> site.client().drain(node.address(), false));

@@ -86,7 +86,7 @@ public final class Havoc implements AutoCloseable {
                 }
                 site.linger(0, 3_000);
                 site.awaitTarget();
-                copies.requireTwo(copies.saved(), site.cluster().nodes(), "though it counts as saved");
+                copies.requireQuorum(copies.saved(), site.cluster().nodes(), "though it counts as saved");
                 Map.Entry<String, Fault> fault = deck.removeLast();
                 logbook.add(new Observation.Fault(logbook.nowMs(), fault.getKey()));
                 fault.getValue().inflict();

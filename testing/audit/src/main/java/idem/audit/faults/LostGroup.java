@@ -58,7 +58,7 @@ record LostGroup(Site site, Copies copies, List<Logbook> records) {
         site.injector().restart(lost);
         site.awaitWhole();
         require(saved, recovered(), "the second recovery");
-        copies.awaitThree();
+        copies.awaitRepair();
     }
 
     private Set<Saved> told() {

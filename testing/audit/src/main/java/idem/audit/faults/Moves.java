@@ -55,7 +55,7 @@ record Moves(Site site, Copies copies) {
         site.injector().wipe(move.from());
         site.injector().restart(both);
         site.awaitWhole();
-        copies.awaitThree();
+        copies.awaitRepair();
     }
 
     void restartAll() throws IOException, InterruptedException {
