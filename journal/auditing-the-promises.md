@@ -261,7 +261,7 @@ These came with [the lining up of rings](processions.md), and were fixed before 
 
 ## Earlier audits
 
-All were on one busy 32-core machine. [docs/promises.md](../docs/promises.md#audits) has the latest. "Grid" is
+All were on one busy 32-core machine. [docs/promises.md](../docs/promises.md#verdicts) has the latest. "Grid" is
 `--nodes 12 --direct-up-to 0`. For "slow log", a preloaded library, which is not in this repository, held up one sync in 16 of
 the control group's log for up to a second.
 
@@ -427,7 +427,7 @@ certificate, a namesake's, one sent along with the cluster's, or TLS 1.2.
 ### At `0c372cd`
 
 The audited commit was **`0c372cd`**. The rows marked \* ran on `9a555d9`, which differs only in when a shard that has tasks sends its packets.
-The auditor had written none of the runtime but the two fixes [below](../docs/promises.md#bugs-found). Each audit ran once, up to four at a time, all confined to eight cores of a 32-core machine whose load was 15 to 113.
+The auditor had written none of the runtime but the two fixes [below](#bugs-found). Each audit ran once, up to four at a time, all confined to eight cores of a 32-core machine whose load was 15 to 113.
 
 **No byte was wrong or lost, but two audits failed on time. Each has held once since it was last fixed, and one of them narrowly.**
 
@@ -471,6 +471,64 @@ But 74 of those runs gathered on one node, which `SPREAD` is meant to prevent, s
 Afterwards `FreePorts`, from which fault tests take their ports, learnt to [avoid the machine's range for outgoing connections](disks-that-fail.md#what-the-sweep-counted). An independent review found the tests as strict as before.
 Since then `RareSchedulesTest` has been given a longer ring, and may go on to further seeds, because runs now gather sooner and fewer faults find them on one node. It keeps all its schedules and counts.
 The simulator's watchdogs count finished tasks as progress, and it again spoils a disk beside a voter that has logged nothing.
+
+### At `eed5d2f2`
+
+**5 January 2027, later.** The audited runtime is that of **`eed5d2f2`**. The rows marked \* ran on `5e41af5a`, where a verdict waited less long for other accusations, and those marked † on `e9b7d91b`,
+where a long method also read the clock more often. The auditor had written none of the runtime. Each audit ran once, up to five at a time on 12 cores, beside the test suite, on a 32-core machine whose load was 17 to 108.
+Only 174113 had eight other cores.
+
+These audits saw no broken promise, but their programs and faults were too mild. Independent reviews of `1aa4a72` then found over a hundred bugs, among them
+wrong answers and lost results. Each that has been fixed has an entry in [the journal](README.md), and the rest are [known issues](../docs/known-issues.md).
+
+A run counts as spread when no node has more than half of its shards.
+
+| Options of `scripts/audit` | Faults | Begun with a run spread | Runs | Recoveries | Results |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 174111 --minutes 2.5 --nodes 12 --direct-up-to 0 --programs TASKS --scale 12 --faults 'cut-\|^kill$'` | 12 | 10 | 22 | 17 | 702 |
+| `--seed 174112 --minutes 2 --nodes 12 --direct-up-to 0 --runs 2 --programs WIDE --faults '^cut\|^kill$\|resets'` | 13 | 10 | 8 | 7 | 632 |
+| `--seed 174113 --minutes 2.5 --cores 2 --runs 2 --programs HEAVY --counters --faults 'disk-\|lose-\|drain\|^kill$\|pause$\|^cut-(one\|both)'` | 17 | 10 | 16 | 19 | 1,501 |
+| `--seed 174114 --minutes 1.2 --nodes 50 --runs 2 --scale 10 --programs HEAVY --counters --faults '^kill$\|^pause$\|^cut-(one\|both)\|disk-empty$'` | 11 | 10 | 9 | 20 | 502 |
+| `--seed 517004 --minutes 1.2 --nodes 50 --runs 5 --faults many` | 1 | 0 | 23 | 0 | 2,367 |
+| \* `--seed 174102 --minutes 2.5 --nodes 5 --cores 3 --runs 2 --programs HEAVY --counters --recover` | 14 | 3 | 6 | 12 | 942 |
+| \* `--seed 174103 --minutes 2.5 --nodes 9 --direct-up-to 0 --cores 2 --runs 2 --programs HEAVY --counters --faults 'kill\|cut\|pause$\|restart'` | 7 | 5 | 7 | 15 | 963 |
+| \* `--seed 174105 --minutes 2.5 --nodes 12 --direct-up-to 0 --programs SPREAD --faults 'cut\|^kill$\|resets'` | 18 | 0 | 115 | 2 | 7,945 |
+| \* `--seed 174106 --minutes 2.5 --nodes 8 --runs 2 --programs TASKS --counters` | 11 | 10 | 7 | 15 | 608 |
+| \* `--seed 174109 --minutes 2 --nodes 3 --cores 2 --runs 2 --aim --faults 'kill\|pause\|restart\|cut-(one\|both)'` | 9 | 4 | 12 | 19 | 1,205 |
+| \* `--seed 174110 --minutes 1.5 --nodes 12 --cores 2 --runs 1 --programs SUDDEN --faults '^kill$\|^pause$'` | 12 | 5 | 2 | 6 | 42 |
+| † `--seed 174101 --minutes 2.5 --nodes 6 --runs 2 --programs HEAVY --counters --faults 'move-\|kill\|pause$\|cut-(one\|both)\|resets\|disk-(old\|empty)$'` | 14 | 12 | 8 | 19 | 696 |
+| † `--seed 174104 --minutes 2.5 --faults . --recover` | 12 | 9 | 6 | 34 | 794 |
+| † `--seed 174107 --minutes 2.5 --nodes 5 --cores 4` | 8 | 2 | 15 | 16 | 1,424 |
+
+Of these 159 faults, 8 struck just after a shard had moved, 2 lost the control group, and 51 were cuts, of which 28 began with a run spread. Of the 256 runs, 232 finished, 2 stopped with an error because their program had been destroyed, and 22 were cancelled on purpose.
+Where counters were read, nodes ran at least 18,465 borrowed tasks, and began shards from an interim checkpoint in 330 moves, but in only 8 recoveries.
+
+- **517004 again had little to spare.** Its ring ended 85 s after the cut began, and the limit of 90 s starts 3 to 6 s after the cut. That cut came before any run had been listed, but runs were spread while it lasted.
+  So was the ring, for 27 s, after it had been gathered. It saved next to nothing meanwhile, with 35 results at the start and 36 near the end. We did not find out why its shards were moved apart.
+  [This seed has often failed on time](#at-0c372cd).
+- **`SPREAD` no longer keeps its rings spread,** since a ring with up to three tokens starts on one node. None of the 13 cuts of 174105 began with a run spread, so that audit says almost nothing of broken links.
+  `WIDE` was added for that, and its rings were spread in 99% of their listings.
+- **Warm-up.** Nodes that the audit starts do not warm up. So six were started by `idem node`, on `5e41af5a`, and one was killed while all warmed up. The first run came while they still did, and one was then killed and restarted every 11 s, seven times.
+  With `--seed 174108 --cluster DIR --minutes 1.5 --runs 1`, all that clients can check held, through 11 runs and 690 results.
+
+P4 was not tried again. [The journal](#earlier-audits) has the earlier audits.
+
+#### Bugs found
+
+The audit above found none, and missed those that the reviews found later. These are from the one before, and [the journal](#bugs-found-earlier) has the 34 found earlier. None was seen to give a wrong byte.
+
+| Broke | What happened | Found by | Held by |
+| --- | --- | --- | --- |
+| Only time | The wait to be woken by another node's packet counted as a shard's load. On an overloaded machine a ring then seemed to need three cores, never gathered, and outlasted 90 s of a cut. | seed 141001 | `ContentionTest` |
+| Only time | On nodes of one core a ring started spread, and an overloaded cluster needed 43 s to gather it. | seed 517004 | `RingStartTest` |
+| The trace | Where only part of a result's path counted, as after a failover, its brief waits were shared out by time alone. The kinds then missed the run's time by up to 0.7%. | seed 141004 | `RunTraceTest` |
+| Local recovery | A node was lost just as another was set aside for a broken link, and the recovery took the shards of both. That is now allowed, but only if the simulated network really had broken a wire of the second. | the simulator, seed 777470001 | `RecoveryTest` |
+
+#### Fault tests that were changed
+
+This audit changed none. It added two programs, options and lines of the summary, and recorded seeds draw the same programs and faults as before.
+An independent review judged [every change to a test since `8451c7b`](#tests-changed-with-lending-shortcuts-and-successors).
+The simulator no longer [puts a disk back to when its node voted alone](whole-nodes-simulated.md#a-disk-from-before-the-cluster-grew), which that review also accepted.
 
 ## Earlier audits on separate machines
 

@@ -36,7 +36,7 @@ work that runs ahead can bridge that.
 - A ring of 3,600 shards never gathered. All its nodes were so idle that the price of one move was the peak, and outweighed the hop that it saved. The norm now has a floor.
 - We counted only the time for which a shard held a worker. A simulated run gathered on a node where every turn waited long for one, seemed idle there, and was stuck. A node
   that other runs keep busy would look the same. Hosts now sample that wait, and add it (`Contention`).
-- Then we added every such wait. On an overloaded machine, a ring that needed a third of a core seemed to need three, stayed spread, and [failed an audit](../docs/promises.md#bugs-found). Keeping the wait
+- Then we added every such wait. On an overloaded machine, a ring that needed a third of a core seemed to need three, stayed spread, and [failed an audit](auditing-the-promises.md#bugs-found). Keeping the wait
   with the node, and not with the shard, gathered it too, but shards then chased nodes that were empty, and two fault tests failed. So only a wait to be woken by another node is left out.
 - We trusted a node that seemed fast. On `tally` the ledger, with 110 MiB, then moved twice in five seconds to nodes whose tills had merely become cheaper. A shard that arrives is now
   expected to run no faster than usual.
