@@ -57,6 +57,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
+- [store-for-terabytes](store-for-terabytes.md): a design, not yet built, for blobs as lists of chunks and for one list of each run's results.
 
 ## Placement
 - [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.
@@ -108,6 +109,11 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
+- [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
+- [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
+- [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
+- [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
+- [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
 
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
@@ -120,7 +126,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
+- [finding-loops](finding-loops.md): how plain loops get into vectors with the same bits, polls and frames, and what comes next.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
+- [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.

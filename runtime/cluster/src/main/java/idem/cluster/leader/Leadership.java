@@ -26,8 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ public final class Leadership implements Catalogue {
     private final Health health;
     private final Registrar registrar;
     private final Custody custody;
+    private final CurrentPolicy policy;
     private final CopyCensus census;
     private final Confirmations confirmations;
     private final Coordinators coordinators;
@@ -51,6 +54,7 @@ public final class Leadership implements Catalogue {
     private final NodeDesk nodes;
     private final RecoveryDesk recovery;
     private final Latecomers latecomers;
+    private volatile Map<String, List<Integer>> layerCopies = Map.of();
 
     public Leadership(
             Leader self,
@@ -74,7 +78,7 @@ public final class Leadership implements Catalogue {
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
-        var policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy);
         this.confirmations = new Confirmations(term, holders, policy);
         this.seats = new SeatKeeper(term, policy, disk, mark, calls, clock);
@@ -145,9 +149,7 @@ public final class Leadership implements Catalogue {
             case Request.Status _ -> term.read().thenCompose(this::status);
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->
-                term.read()
-                        .thenCompose(ledger ->
-                                term.loop().offload(() -> new Reply.Located(ledger.holdersOf(locate.sha256()))));
+                term.read().thenCompose(ledger -> term.loop().offload(() -> locate(ledger, locate.sha256())));
         };
     }
 
@@ -187,6 +189,7 @@ public final class Leadership implements Catalogue {
                             return term.loop()
                                     .offload(() -> new Wanted(
                                             ledger.lastingBlobs(),
+                                            ledger.layers(),
                                             ledger.running().stream()
                                                     .map(RunRecord::id)
                                                     .collect(Collectors.toSet()),
@@ -201,6 +204,16 @@ public final class Leadership implements Catalogue {
     }
 
     @Override
+    public CompletableFuture<?> recordTrim(int disk, Map<String, List<Integer>> keptByHash) {
+        return CompletableFuture.completedFuture(keptByHash)
+                .thenComposeAsync(
+                        _ -> keptByHash.values().stream().distinct().allMatch(policy.get()::areEnough)
+                                ? term.commit(new Entry.Trim(disk, new TreeSet<>(keptByHash.keySet())))
+                                : CompletableFuture.failedFuture(new IllegalStateException("the nodes have changed")),
+                        term.loop());
+    }
+
+    @Override
     public void surveyed(int disk, long begunNs, Set<String> held) {
         term.loop().execute(() -> audit.surveyed(disk, begunNs, held));
     }
@@ -208,6 +221,11 @@ public final class Leadership implements Catalogue {
     @Override
     public void lacking(Map<String, Set<Integer>> holdersByHash) {
         census.lacking(holdersByHash);
+    }
+
+    @Override
+    public void layerCopies(Map<String, List<Integer>> disksByHash) {
+        layerCopies = disksByHash;
     }
 
     public void close() {
@@ -232,6 +250,13 @@ public final class Leadership implements Catalogue {
         public CompletableFuture<?> commit(Entry verdict) {
             return term.commit(verdict);
         }
+    }
+
+    private Reply locate(Ledger ledger, String sha256) {
+        return new Reply.Located(
+                Stream.concat(ledger.holdersOf(sha256).stream(), layerCopies.getOrDefault(sha256, List.of()).stream())
+                        .distinct()
+                        .toList());
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {

@@ -39,6 +39,17 @@ final class Loops {
     record Counter(int slot, int step) {
         private static final int STRETCH = 1 << 18;
 
+        /** {@return code that gives the number of turns, from this one, that end without a poll} The step must be 1. */
+        InsnList turnsBeforePoll() {
+            var code = new InsnList();
+            code.add(new LdcInsnNode(STRETCH / 2 - 1));
+            code.add(new VarInsnNode(Opcodes.ILOAD, slot));
+            code.add(new InsnNode(Opcodes.ISUB));
+            code.add(new LdcInsnNode(STRETCH - 1));
+            code.add(new InsnNode(Opcodes.IAND));
+            return code;
+        }
+
         /** {@return code that jumps unless this turn polls} Loops tend to begin near 0, so that is far from a poll. */
         InsnList skipUnlessDue(LabelNode skip) {
             var code = new InsnList();
@@ -93,6 +104,42 @@ final class Loops {
             }
         }
         return checks;
+    }
+
+    /** {@return those that close a loop} The guard of a handler jumps back too, but only once. */
+    List<JumpInsnNode> jumpsBack() {
+        return edges.stream()
+                .map(edge -> code.get(edge.from()))
+                .filter(JumpInsnNode.class::isInstance)
+                .map(JumpInsnNode.class::cast)
+                .filter(jump -> code.indexOf(jump.label) < code.indexOf(jump) && isReachedFromItsTarget(jump))
+                .toList();
+    }
+
+    /** {@return a clause that tells a user why a loop has no {@link Counter}, given that it has none} */
+    String whyNotCounted(JumpInsnNode back) {
+        var loop = new BackEdge(code.indexOf(back), code.indexOf(back.label));
+        if (!isInnermost(loop)) {
+            return "it has a loop inside it";
+        }
+        return isCounted(loop, _ -> true)
+                ? "it calls a method that may loop, or that needs more of the JDK than plain arithmetic"
+                : "it is not of the form for (int i = a; i < b; i++)";
+    }
+
+    private static boolean isReachedFromItsTarget(JumpInsnNode jump) {
+        Set<AbstractInsnNode> seen = new HashSet<>();
+        List<AbstractInsnNode> pending = new ArrayList<>(List.of(jump.label));
+        while (!pending.isEmpty()) {
+            AbstractInsnNode at = pending.removeLast();
+            if (seen.add(at)) {
+                pending.addAll(Instructions.jumpTargets(at));
+                if (Instructions.fallsThrough(at) && at.getNext() != null) {
+                    pending.add(at.getNext());
+                }
+            }
+        }
+        return seen.contains(jump);
     }
 
     /** javac lets a {@code finally} handler cover its own first instructions. Those can't throw, so that is no loop. */
