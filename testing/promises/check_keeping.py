@@ -24,6 +24,9 @@ def judge(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
     yield from judge_upgrade(events)
     first: dict[str, str] = next((e["files"] for e in events if e["op"] == "reference" and e["job"] == "Counting-once"), {})
     for e in events:
+        if e["op"] == "trimmed" and e["before"] > 5:
+            yield e["after"] <= 5, "D48", f"a result still has {e['after']} copies at {e['t0']:.0f} s"
+            yield e["least"] >= 4, "D48", f"a result had only {e['least']} sound copies before {e['t0']:.0f} s, with one disk rotten"
         if e["op"] not in ("results", "status"):
             continue
         said, listed = f"`{e['op']}` at {e['t0']:.1f} s gave {e['rc']}: {e['err'].strip()[-250:]}", e["json"].get("results")

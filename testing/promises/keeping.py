@@ -1,5 +1,5 @@
 """Scenarios for where saved data is kept. `Scenarios` mixes them in, and check_keeping.py judges what only they record."""
-import concurrent.futures, os, random, time
+import concurrent.futures, contextlib, os, random, time
 from typing import Any
 
 
@@ -44,16 +44,54 @@ class Keeping:
         """As soon as the cluster is settled, two voters of five and all other nodes lose their disks, just after a submission."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
         while self.lab.now() < deadline and self.healed():
-            staying = rng.sample(self.voters(), 3)
-            lost = [node for node in self.members if node not in staying]
-            self.clients.submit(self.clients.any_job(), "--detach")
-            time.sleep(rng.choice([0, 0, 3]))
-            self.say("bare_majority", lost)
-            self.lab.kill(*lost)
-            for node in lost:
-                self.lab.replace_disk(node)
-            self.fetch_everything(f"only nodes {staying} had their disks")
-            self.restart(rng, lost)
+            self.leave_three_voters(rng)
+
+    def leave_three_voters(self: Any, rng: random.Random) -> None:
+        staying = rng.sample(self.voters(), 3)
+        lost = [node for node in self.members if node not in staying]
+        self.clients.submit(self.clients.any_job(), "--detach")
+        time.sleep(rng.choice([0, 0, 3]))
+        self.say("bare_majority", lost)
+        self.lab.kill(*lost)
+        for node in lost:
+            self.lab.replace_disk(node)
+        self.fetch_everything(f"only nodes {staying} had their disks")
+        self.restart(rng, lost)
+
+    def trimmed(self: Any, minutes: float) -> None:
+        """Two voters are away for a while, which leaves surplus copies. As those go, a voter's rot, and leaders are killed.
+
+        No result may fall below four sound copies meanwhile. Then all disks but three voters' are lost.
+        """
+        rng, deadline, results = random.Random(self.seed), self.lab.now() + 60 * minutes, self.clients.first_results
+        def counts() -> list[int]:
+            copies = self.lab.intact_copies(self.members)
+            return [copies[sha] for sha in results]
+
+        while self.lab.now() < deadline and self.healed():
+            with self.away(rng, rng.sample(self.voters(), 2), rng.choice(["dead", "paused", "cut"])):
+                time.sleep(20)
+            if not self.healed():
+                return
+            most, least, rotten = max(counts()), min(counts()), rng.choice(self.voters())
+            self.say("rot", [rotten])
+            for path in (f"{self.lab.data(rotten)}/blobs/copies/{sha}" for sha in sorted(results)[::2]):
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                    file.write(b"\xff")
+            kills, until = [self.lab.now() + rng.uniform(0, 40) for _ in range(2)], self.lab.now() + 200
+            while (kills or max(counts()) > 5) and self.lab.now() < until:
+                if kills and min(kills) < self.lab.now():
+                    kills.remove(min(kills))
+                    self.say("kill", [leader := self.leader()])
+                    self.lab.kill(leader)
+                    self.lab.start(leader)
+                    self.healed()
+                least = min(least, *counts())
+                time.sleep(0.3)
+            self.lab.note("trimmed", before=most, least=least, after=max(counts()))
+            if not self.healed() or self.lab.await_copies(self.members, results, 120)["short"]:
+                return
+            self.leave_three_voters(rng)
 
     def scaled_down(self: Any, minutes: float) -> None:
         """Under load, seven nodes are cut down to three by one removal, and then to one. Each removed disk is destroyed at once."""

@@ -663,4 +663,4 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "crashed_aggregator": (5, None, {}), "recovered_apart": (5, None, {}), "interrupted_recovery": (5, None, {}),
              "refusals": (3, None, {}), "quick_restarts": (3, None, {}), "frequent_kills": (7, None, {}),
              "bare_majority": (8, None, {}), "scaled_down": (7, None, {}), "unreachable_results": (3, None, {}),
-             "queued_runs": (3, None, {}), "backlog": (3, None, {}), "restored_in_part": (8, None, {})}
+             "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {})}
