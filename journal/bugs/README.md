@@ -59,6 +59,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-run-shown-as-finished](failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
 - [failed-submit-runs-later](failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
+- [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computes nothing again if a voter's log has it as finished (open).
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.

@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
@@ -195,6 +196,30 @@ class DurabilityTest {
         assertThat(scene.world.history.run().orElseThrow().results())
                 .hasSize(20)
                 .noneMatch(result -> result.blob().holders().isEmpty());
+    }
+
+    @Test
+    @OpenBug(name = "finished-run-is-not-computed-again", symptom = "the results without a copy")
+    void aRunThatTheLedgerHasAsFinishedComputesAgainWhatARestoreTook() {
+        var scene = new Scene(Periods.on(2, 5), 5, 1);
+        scene.finish();
+        String gone = scene.simulation.client.results.getFirst().blob().sha256();
+        erase(scene.world.servers, gone);
+        RunListing found = scene.world
+                .history
+                .ledger()
+                .runs()
+                .getFirst()
+                .listing()
+                .withBlobs(blob -> blob.sha256().equals(gone) ? new BlobRef(gone, blob.size(), List.of()) : blob);
+
+        var restored = scene.simulation.client.ask(new Request.Restore(found), Reply.Done.class);
+        scene.await("the recovery", 10, restored::isDone);
+        scene.pass(60);
+
+        assertThat(status(scene).copies().unreachable(1))
+                .as("the results without a copy")
+                .isZero();
     }
 
     private static boolean isConfirmedOn(ModelDisk disk, SavedResult result) {
