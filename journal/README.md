@@ -37,6 +37,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## The engine
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
+- [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
 - [channels-as-word-streams](channels-as-word-streams.md): numbering, hashing and dropping repeats, pair by pair.
 - [futures-by-pins](futures-by-pins.md): how long a future's value is kept, and how it reaches its holders.
@@ -117,6 +118,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## Testing
 - [tests-side-by-side](tests-side-by-side.md): how all the tests run at once without slowing those that have deadlines.
+- [clients](clients.md): why the Python and Java clients hand command lines to a process that stays.
 - [a-release](a-release.md): the tarball, the one place for the version, and how a new project finds its jars.
 - [simulated-schedules](simulated-schedules.md): the seeded simulator, and the bugs that it found.
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
