@@ -40,6 +40,11 @@ class Keeping:
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             list(pool.map(lambda run: self.lab.ask("results", run, out=True, whole=why), runs[:4] + runs[4:][-6:]))
 
+    def published_once(self: Any) -> set[str]:
+        """Returns the hashes of the first run's results, but for those that other jobs publish too, such as the empty one."""
+        others = (e for e in list(self.lab.events) if e["op"] == "reference" and e["job"] != "Counting-once")
+        return set(self.clients.first_results) - {sha for e in others for sha in e["files"].values()}
+
     def bare_majority(self: Any, minutes: float) -> None:
         """As soon as the cluster is settled, two voters of five and all other nodes lose their disks, just after a submission."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
@@ -64,31 +69,32 @@ class Keeping:
         No result may fall below four sound copies meanwhile. Then all disks but three voters' are lost.
         """
         rng, deadline, results = random.Random(self.seed), self.lab.now() + 60 * minutes, self.clients.first_results
-        def counts() -> list[int]:
+        idle = self.published_once()  # A copy that is saved again every few seconds is never old enough to go.
+        def counts(hashes: set[str]) -> list[int]:
             copies = self.lab.intact_copies(self.members)
-            return [copies[sha] for sha in results]
+            return [copies[sha] for sha in hashes]
 
         while self.lab.now() < deadline and self.healed():
             with self.away(rng, rng.sample(self.voters(), 2), rng.choice(["dead", "paused", "cut"])):
                 time.sleep(20)
             if not self.healed():
                 return
-            most, least, rotten = max(counts()), min(counts()), rng.choice(self.voters())
+            most, least, rotten = max(counts(idle)), min(counts(results)), rng.choice(self.voters())
             self.say("rot", [rotten])
             for path in (f"{self.lab.data(rotten)}/blobs/copies/{sha}" for sha in sorted(results)[::2]):
                 with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
                     file.write(b"\xff")
             kills, until = [self.lab.now() + rng.uniform(0, 40) for _ in range(2)], self.lab.now() + 200
-            while (kills or max(counts()) > 5) and self.lab.now() < until:
+            while (kills or max(counts(idle)) > 5) and self.lab.now() < until:
                 if kills and min(kills) < self.lab.now():
                     kills.remove(min(kills))
                     self.say("kill", [leader := self.leader()])
                     self.lab.kill(leader)
                     self.lab.start(leader)
                     self.healed()
-                least = min(least, *counts())
+                least = min(least, *counts(results))
                 time.sleep(0.3)
-            self.lab.note("trimmed", before=most, least=least, after=max(counts()))
+            self.lab.note("trimmed", before=most, least=least, after=max(counts(idle)))
             if not self.healed() or self.lab.await_copies(self.members, results, 120)["short"]:
                 return
             self.leave_three_voters(rng)
@@ -153,7 +159,7 @@ class Keeping:
         self.clients.stop.set()
         for thread in self.clients.threads:
             thread.join(120)
-        doomed = rng.sample(sorted(self.clients.first_results), 3)
+        doomed = rng.sample(sorted(self.published_once()), 3)
         self.restart_without(rng, "destroyed_results", lambda: [path for path in self.blobs() if os.path.basename(path) in doomed])
         self.healed()
         time.sleep(20)
