@@ -53,7 +53,7 @@ def judge(row, events, broken, tested):
     occasions, is_broken = tested[row], any(promise == row for promise, _ in broken)
     if row in DERIVED:
         circumstance, others, words = DERIVED[row]
-        if times := sum(bool(circumstance(e)) for e in events):
+        if times := sum(bool(circumstance(e)) for e in events if not e.get("staged")):
             occasions += times
             is_broken |= any(re.fullmatch(others, promise) and re.search(words, why) for promise, why in broken)
     return occasions, is_broken
