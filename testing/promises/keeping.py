@@ -1,5 +1,5 @@
 """Scenarios for where saved data is kept. `Scenarios` mixes them in, and check_keeping.py judges what only they record."""
-import concurrent.futures, os, random, time
+import concurrent.futures, contextlib, os, random, time
 from typing import Any
 
 
@@ -40,20 +40,64 @@ class Keeping:
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             list(pool.map(lambda run: self.lab.ask("results", run, out=True, whole=why), runs[:4] + runs[4:][-6:]))
 
+    def published_once(self: Any) -> set[str]:
+        """Returns the hashes of the first run's results, but for those that other jobs publish too, such as the empty one."""
+        others = (e for e in list(self.lab.events) if e["op"] == "reference" and e["job"] != "Counting-once")
+        return set(self.clients.first_results) - {sha for e in others for sha in e["files"].values()}
+
     def bare_majority(self: Any, minutes: float) -> None:
         """As soon as the cluster is settled, two voters of five and all other nodes lose their disks, just after a submission."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
         while self.lab.now() < deadline and self.healed():
-            staying = rng.sample(self.voters(), 3)
-            lost = [node for node in self.members if node not in staying]
-            self.clients.submit(self.clients.any_job(), "--detach")
-            time.sleep(rng.choice([0, 0, 3]))
-            self.say("bare_majority", lost)
-            self.lab.kill(*lost)
-            for node in lost:
-                self.lab.replace_disk(node)
-            self.fetch_everything(f"only nodes {staying} had their disks")
-            self.restart(rng, lost)
+            self.leave_three_voters(rng)
+
+    def leave_three_voters(self: Any, rng: random.Random) -> None:
+        staying = rng.sample(self.voters(), 3)
+        lost = [node for node in self.members if node not in staying]
+        self.clients.submit(self.clients.any_job(), "--detach")
+        time.sleep(rng.choice([0, 0, 3]))
+        self.say("bare_majority", lost)
+        self.lab.kill(*lost)
+        for node in lost:
+            self.lab.replace_disk(node)
+        self.fetch_everything(f"only nodes {staying} had their disks")
+        self.restart(rng, lost)
+
+    def trimmed(self: Any, minutes: float) -> None:
+        """Two voters are away for a while, which leaves surplus copies. As those go, a voter's rot, and leaders are killed.
+
+        No result may fall below four sound copies meanwhile. Then all disks but three voters' are lost.
+        """
+        rng, deadline, results = random.Random(self.seed), self.lab.now() + 60 * minutes, self.clients.first_results
+        idle = self.published_once()  # A copy that is saved again every few seconds is never old enough to go.
+        def counts(hashes: set[str]) -> list[int]:
+            copies = self.lab.intact_copies(self.members)
+            return [copies[sha] for sha in hashes]
+
+        while self.lab.now() < deadline and self.healed():
+            with self.away(rng, rng.sample(self.voters(), 2), rng.choice(["dead", "paused", "cut"])):
+                time.sleep(20)
+            if not self.healed():
+                return
+            most, least, rotten = max(counts(idle)), min(counts(results)), rng.choice(self.voters())
+            self.say("rot", [rotten])
+            for path in (f"{self.lab.data(rotten)}/blobs/copies/{sha}" for sha in sorted(results)[::2]):
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                    file.write(b"\xff")
+            kills, until = [self.lab.now() + rng.uniform(0, 40) for _ in range(2)], self.lab.now() + 200
+            while (kills or max(counts(idle)) > 5) and self.lab.now() < until:
+                if kills and min(kills) < self.lab.now():
+                    kills.remove(min(kills))
+                    self.say("kill", [leader := self.leader()])
+                    self.lab.kill(leader)
+                    self.lab.start(leader)
+                    self.healed()
+                least = min(least, *counts(results))
+                time.sleep(0.3)
+            self.lab.note("trimmed", before=most, least=least, after=max(counts(idle)))
+            if not self.healed() or self.lab.await_copies(self.members, results, 120)["short"]:
+                return
+            self.leave_three_voters(rng)
 
     def scaled_down(self: Any, minutes: float) -> None:
         """Under load, seven nodes are cut down to three by one removal, and then to one. Each removed disk is destroyed at once."""
@@ -115,7 +159,7 @@ class Keeping:
         self.clients.stop.set()
         for thread in self.clients.threads:
             thread.join(120)
-        doomed = rng.sample(sorted(self.clients.first_results), 3)
+        doomed = rng.sample(sorted(self.published_once()), 3)
         self.restart_without(rng, "destroyed_results", lambda: [path for path in self.blobs() if os.path.basename(path) in doomed])
         self.healed()
         time.sleep(20)
