@@ -18,7 +18,7 @@ The first records were judged again with the mended `check.py`. Their counts of 
 ## New scenarios, and wrong guesses
 - **`queued_runs` hardly queued.** Six schedulers whose clients are JVMs submit too slowly: two answers of 48 showed a queue, of one run. It does test keys. `backlog` sends sixteen runs at once, had 14 waiting, and says that it could not tell if fewer than three are.
 - **The queue lets more in after a restart of all nodes.** Five queued runs started while six were still being recovered, probably since the cores looked idle. That cost only time.
-- **`trimmed` first blamed the product.** With both seeds a result kept six or seven copies for 200 s. A watch on the disks showed that it was the empty result, which every job publishes, so that its copies were never 30 s old.
+- **`trimmed` first blamed the product.** With both seeds a result kept six or seven copies for 200 s. A watch on the disks, in a third audit that was then stopped, showed that it was the empty result, which every job publishes, so that its copies were never 30 s old.
   The promise is only for copies that nobody asks for. The upper bound now leaves out what other jobs publish, and the lower bound still covers all. `unreachable_results` draws from the same set.
 - **`restored_in_part` held, and then broke with the same seed.** The second time, its surviving disk had taken a seat. That is [an open bug](bugs/finished-run-is-not-computed-again.md).
 - **`bare_majority` shows a wait.** A run stood still while all its checkpoint's holders were away, as the manual says, and went on once they were back empty. Checkpoints do not follow the voters.
