@@ -119,3 +119,8 @@ These do more work than before:
 - A node exits with 1, and not 2, if its disk is full or failing as it starts.
 - Children whose paths pass 512 characters have shorter names. A method very near the JVM's limit may be refused as `too-large`.
 - A JVM that the launcher did not start must be able to write a temporary file.
+
+## From 0.1.0 to `44d91aa4`
+`bench/run flood --nodes 8 --heap 2g --seed 5` ran alternately on an idle AMD EPYC with 32 cores. It took 28.7, 28.6 and 26.9 s at `b6d3a6d5`, and 30.2, 30.4 and 27.5 s at `44d91aa4`.
+The core-seconds were 642, 647 and 609 against 679, 667 and 618. Every byte was right. So it is 2% to 6% slower. The changes were not timed apart, and the cause was not sought:
+they include the new rewrites and flag against C2, five copies of each result, and the splitting of the engine's classes.
