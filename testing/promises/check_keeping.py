@@ -26,6 +26,7 @@ def judge(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
     for e in events:
         if e["op"] == "trimmed" and e["before"] > 5:
             yield e["after"] <= 5, "D48", f"a result still has {e['after']} copies at {e['t0']:.0f} s"
+        if e["op"] == "trimmed":
             yield e["least"] >= 4, "D48", f"a result had only {e['least']} sound copies before {e['t0']:.0f} s, with one disk rotten"
         if e["op"] not in ("results", "status"):
             continue
