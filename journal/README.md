@@ -144,6 +144,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-6548448e](promises-at-6548448e.md): the same after the voters' copies, the queue and format 4, and how the checker had gone soft.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
+- [renames](renames.md): the classes that took the field's words, with their old names.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).

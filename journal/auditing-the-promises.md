@@ -88,7 +88,7 @@ The review compared every test modified between `11b5d4d` and `89442d5`:
 | `LongMethodTest`, `PlantedBugsTest` | Stricter. The same six seeds pass unhurried, and a loop that is half as fast is caught. |
 | `RoutingTest` | Stricter on the corner: it catches a planted share of 80%, which is under the old bound. But it no longer saw the real heap, and queues 2.5 times too large passed. `TransportTest` now allows a fifth of the heap, not half, and catches those. |
 | `SlowLogTest`, `BundlerTest` | The same calls, waits and assertions. |
-| `FailureDetectorTest`, `MembershipTest`, `VoterTest`, `BlobStoreTest` | Cases were only added. |
+| `FailureDetectorTest`, `MembershipTest`, `RatisReplicaTest`, `BlobStoreTest` | Cases were only added. |
 | `ReporterTest`, `CadenceTest` | Not fault tests, and their rules changed. `EndingTest` took over the findings. The replay's bound is tighter, but checkpoints may now take over half of the time if they hardly stall the run. |
 
 ## A sixth review
@@ -235,7 +235,7 @@ All are fixed.
 | Only time | When a node died just after taking a seat, a busy leader waited for that seat, and replaced no other. The group ran on three of five seats for 110 s, until its runs ended. | seed 73101 | `MembershipTest` |
 | Only time | With that fix, a sole spare that kept losing its seat cost a busy group its leader every 13 s. | reading | `MembershipTest` |
 | A voter | The leader's sender to a new seat died, and Ratis [made that seat a voter](a-seat-that-logged-nothing.md) that was sent nothing. No result was at risk, but five voters were really four. | seed 88106 | `NeglectedSeatTest` |
-| Nothing | A seat that Ratis was closing by itself was opened again too soon, and Ratis logged `OverlappingFileLockException`. | separate machines | `VoterTest` |
+| Nothing | A seat that Ratis was closing by itself was opened again too soon, and Ratis logged `OverlappingFileLockException`. | separate machines | `RatisReplicaTest` |
 | P5 | When an epoch was abandoned, the first shard to hear of it cancelled a blob that it shared, and a neighbour could then fail the run. | reading, and a run on 1,000 nodes | `EagerWorkersTest` |
 | Malformed bytes | A routed frame that named a stop twice went round for ever. Only a holder of the credentials could send one. | reading | `AdmissionTest` |
 | P1, in theory | Builds of different sources accepted each other, and a run carried on after its cluster restarted on another build. | reading | `BuildTest`, `RunsTest` |

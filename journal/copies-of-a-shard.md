@@ -51,7 +51,7 @@ That adds one hop to a follower's words. `night` sends far enough ahead to hide 
 
 | question | answer |
 | --- | --- |
-| Identity | Objects keep their ids and rows. `Course` lists each family: its shards, their shares and its lead. Copies are numbered after the plan's shards. |
+| Identity | Objects keep their ids and rows. `ExecutionState` lists each family: its shards, their shares and its lead. Copies are numbered after the plan's shards. |
 | Sending to a family | A channel has one row, and its segment is packed once and appended to each member's link. |
 | Credit | A sender obeys the least of the members' credits. A receiver gives credit to each member that sends to it. |
 | Repeats | They are dropped by each channel's position and hash, as a replay's are. |

@@ -11,7 +11,7 @@ about twice as much work as cores. So the shares mean more than the times. The r
 | --- | --- | --- |
 | **collecting garbage** | **276** | scanning cards (a third), and copying survivors |
 | sampling | 104 | 1.9 ns a sample |
-| **writing checkpoints** | **70** | `Drafts.Draft.write`, which is the kernel's copy |
+| **writing checkpoints** | **70** | `TemporaryFiles.Draft.write`, which is the kernel's copy |
 | **taking checkpoints** | **68** | hashing chunks, the queues' image, and looking up each object's class |
 | turns | 54 | SHA-256 (a fifth), and the first touch of each object and inbox |
 | the network's threads | 41 | |

@@ -28,14 +28,14 @@ Paths are in `runtime/engine`, unless they name a module. The lists of parts in 
 
 | track | owns |
 | --- | --- |
-| 1. Sending | new `blocks` and `sending`; `calls/Stub*` and `Outlet`; in `channels`, `Outbox`, `Dispatch`, `BatchWriter`, `Spool`, `Overdraft`, `Sweeper`, `Shortcut`, `Entry`, `StreamHash`; the verifier's part |
+| 1. Sending | new `blocks` and `sending`; `calls/Stub*` and `Outlet`; in `channels`, `Outbox`, `BatchAssembler`, `BatchWriter`, `Spool`, `Overdraft`, `ChannelCollector`, `Shortcut`, `Entry`, `StreamHash`; the verifier's part |
 | 2. Receiving | the rest of `channels`; the rest of `plan`; `partition`; `StageBench`; the client's start |
 | 3. Serving | `serving`, but for `PopulationImage`; the rest of `calls`; `tasks`, `futures`, `frames`, `scheduling`; `shard/Slices`, `plan/LoadedProgram` |
 | 4. Checkpoints | `links`, `snapshot`, `checkpoint`, the rest of `shard`, `PopulationImage`, `CheckpointScheduler`; `cluster/store`; the engine's simulator |
 | 5. Cluster | the rest of `coordinator`; `host`, `run`, `protocol`, `placement`, `trace`; `cluster/overlay` and `transport`; `bench/machines` |
 
 ## Round 1
-**Step 0 comes first, and takes track 1 about an hour.** It alone may edit `channels` and `serving` meanwhile. It adds `Blocks` and the interfaces, splits `Post` in two, and puts today's classes behind them, with a copy at each seam.
+**Step 0 comes first, and takes track 1 about an hour.** It alone may edit `channels` and `serving` meanwhile. It adds `Blocks` and the interfaces, splits `ChannelTable` in two, and puts today's classes behind them, with a copy at each seam.
 It numbers the rows as channels are made, until 2a has the plan do so. The simulator's traces must not change. Meanwhile the others do the cheap steps that touch none of those files: 5a, 5b, 4a, 3a and 2a.
 
 | step | what | gain | test | stop if |
@@ -57,19 +57,19 @@ Steps 1a and 2b keep today's layout of a batch, so that either can land first. `
 
 | files | steps | who edits them |
 | --- | --- | --- |
-| `Shard`, `Checkpointer`, `Slices` | 0 and 4a, 4b | Step 0 first. It also passes `BatchOrigin` to `Arrivals`, for 4a to fill. |
-| `Dispatch`, `Arrivals`; `links/Header`, `OutLink`, `Conveyor` | 5a's times, and 0, 4a | 5a begins in `overlay` and `transport`. Track 4 adds its times to `links` with the stamp. Those of sealing and taking in follow step 0. |
+| `Shard`, `Checkpointer`, `Slices` | 0 and 4a, 4b | Step 0 first. It also passes `BatchOrigin` to `BatchReceiver`, for 4a to fill. |
+| `BatchAssembler`, `BatchReceiver`; `links/Header`, `OutLink`, `WriteCoalescer` | 5a's times, and 0, 4a | 5a begins in `overlay` and `transport`. Track 4 adds its times to `links` with the stamp. Those of sealing and taking in follow step 0. |
 | `Coordinator`, `ShardRunner` | 4a's cadence and delays, and 5b | Track 5, after a small commit of track 4's. So too for 4c's urgent calls. |
 | `Plan`, `LoadedProgram`, `RunHost` | 2a's rows and ranks, and 3a | 2a lands first. Track 3 then edits the one place where `RunHost` loads a program. |
-| `PostImage`, `CatchUp`, `Jams`, `Arrivals` | 1a and 2b, as each uses both ends or `Shortcut` | Step 0 splits them by end, or puts them behind the interfaces. |
+| `ChannelTableImage`, `CatchUp`, `BlockedChannels`, `BatchReceiver` | 1a and 2b, as each uses both ends or `Shortcut` | Step 0 splits them by end, or puts them behind the interfaces. |
 | `ShardExternals`, `Services`, `ActiveObject` | 1a's stubs, and 3b's handles | Step 0 takes `Outbox` out of them. |
-| `ProtocolWriter`, `Protocol`, `Bytecode`; `FusedSlice`; `NodeJvm` | 1a, as they name `Outlet`, the shortcuts, and `Dispatch::send` and `BatchWriter::end` for the JIT | Track 1, in the commit that switches. |
+| `ProtocolWriter`, `Protocol`, `Bytecode`; `FusedSlice`; `NodeJvm` | 1a, as they name `Outlet`, the shortcuts, and `BatchAssembler::send` and `BatchWriter::end` for the JIT | Track 1, in the commit that switches. |
 
 ## Round 2
 
 | step | what | needs | gain | test | stop if |
 | --- | --- | --- | --- | --- | --- |
-| 1b | The new segment and lists of marks, in one commit that track 2 reviews and that may edit `Arrivals`. | 1a, 2b | `flood` 3; an idle period 30 ns | replays cut at every mark | |
+| 1b | The new segment and lists of marks, in one commit that track 2 reviews and that may edit `BatchReceiver`. | 1a, 2b | `flood` 3; an idle period 30 ns | replays cut at every mark | |
 | 3c | `ObjectTable`, cohorts, fed objects first, and 4 MiB turns. | 1a, 2b | `flood` 25, `million-short` 90 | `serve`, `idle`; every way to stop at every place in a run | `flood` is over 110 with this in |
 | 3d | Running on demand. | 3c | `million-short` 40, mostly in checkpoints | each way to be woken; the fuzzer ends | any example is a tenth slower |
 | 4c | Receivers wait to take their checkpoints, and leave out what was sent after their senders'. | 2b, 4a | `flood` 10, `million-short` 50; `night` 90 KB and 2 s | its six invariants and six planted bugs | stored bytes fall by under a quarter, or runs under faults get slower |
@@ -130,7 +130,7 @@ A model that did not write the design read it against today's code, and ran noth
 It also found that the tracks share more files than was said, that 4b needed a step of round 2, and that today's engine stores more tasks' results than was said.
 
 **Still open.** A point after 4,096 sends must fall at the same place in every run, but today's polls look only when a quantum runs out, and spools cut by credit. Step 1c must show that it does.
-An `Inquiry` is routed by an object's id, which does not say which member of a family it is for. Step 5d must give it that. Detached copies were not reviewed.
+A `DeadlockProbe` is routed by an object's id, which does not say which member of a family it is for. Step 5d must give it that. Detached copies were not reviewed.
 
 ## Not designed here
 Streaming the catalogue, which also ends the hashing of its 37 MB in every checkpoint; spreading a large node's network over its cores; and the group's link in `million`, which alone needs about 48 s.

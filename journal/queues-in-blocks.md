@@ -85,7 +85,7 @@ The sweep goes on to the next object. Frames stay on the heap: one suspension fo
 **Other shapes** are entries in the same blocks, served one at a time through `Protocol.dispatch`. `Selective` objects and `Idem.serve` take runs of one. Spools and overdrafts keep their logic, and hold blocks.
 
 **On demand.** An object is passed over while all its receivers have unserved words from it. It must be wired, and have receivers other than itself, all in its shard. Its calls to itself don't count. It must have no publisher, task, child or reply to give. Its class must take under a quarter of the shard's time.
-It runs when a receiver runs dry, or one of its own inboxes holds half of the credit *that its sender was last given*, which may be far less than the next window. It runs for as long as it can if an `Inquiry` reaches it, or a commit finds that the shard has done nothing. Until then its shard is idle, but counts as busy in the census. So a period waits as strikes, which are a thirtieth of the bytes of its assessments (computed). This saves checkpoints more than it saves the collector.
+It runs when a receiver runs dry, or one of its own inboxes holds half of the credit *that its sender was last given*, which may be far less than the next window. It runs for as long as it can if a `DeadlockProbe` reaches it, or a commit finds that the shard has done nothing. Until then its shard is idle, but counts as busy in the census. So a period waits as strikes, which are a thirtieth of the bytes of its assessments (computed). This saves checkpoints more than it saves the collector.
 
 **Credit** stays with each channel, with today's windows. A shared window would let one blocked object starve its neighbours.
 
@@ -130,7 +130,7 @@ With its tasks, its garbage and sampling in vectors, `million-short` should take
 | --- | --- |
 | `BlockPool`, `Blocks`, `Mentions` | `Buffers`, `WordQueue`, `Piece`, `HeldBatches` |
 | `SendTable`, `Sealer`, and stubs as cursors | `Outbox`, `Outlet`, `BatchWriter`, `Shortcut` |
-| `ReceiveTable`, `QueueImage` | `Inbox`, `Inboxes`, `OpenRun`, `SavedQueue`, `Post`, `PostImage` |
+| `ReceiveTable`, `QueueImage` | `Inbox`, `Inboxes`, `OpenRun`, `SavedQueue`, `ChannelTable`, `ChannelTableImage` |
 | `ObjectTable` (`snapshot` has a class of that name, so rename one), `ReadySet`, `CohortLoopWriter` | `RunServer`, `RunLoopWriter`, `Run`, and the turns of `Population` |
 | `TaskSlab`, `TaskHandle` | `OwnTask`, `SavedTasks`; `Task` stays for one that is suspended |
 

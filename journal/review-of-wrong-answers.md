@@ -42,7 +42,7 @@ Each round of hand-written masks found more, so there are probably others. All f
 | `QueueTest.aRunThatKeepsFillingHeapsBesideOneThatHoldsNothingFails`, for the other | As strict. It fails with a policy that never blames a run. |
 | `FolderFormatTest` | **Weaker.** Its cases of marks that a crash leaves had gone. `ImporterTest.anyMarksThatAnEarlierBuildMayHaveLeftGiveTheSameImport` has them again, on real old folders. They pass. |
 | `StrandedResultsTest` | As strict, by reading. A saved result is planted with the confirmation that a real save now leaves, which `DurabilityTest` shows, though only in the simulator. An open bug became a passing case, and one case is new. |
-| `FindingsTest` | As strict, by reading. The three cases were of a mechanism that has gone. The one that is left asserts both outcomes. |
+| `DiskInventoryTest` | As strict, by reading. The three cases were of a mechanism that has gone. The one that is left asserts both outcomes. |
 | `SavedCopiesTest` | As strict, by reading. The ledger ends up with the same holders, and no assertion changed. |
 | `RepairerTest.aFourthCopyGoesOnceTheHolderThatWasAwayIsBack` | Sound, by reading. It was an open bug's test, whose two seconds only bounded the wait for a failure. It now waits 30 s, as the class's other cases do, for exactly three copies, and also asks that the record names those. |
 | `OldBugs.drainWithASlowLog` | As strict. Its time limit is the same, and `OldBugsTest` still sees it fail with the old bug planted. |

@@ -4,7 +4,7 @@ These are the interfaces between the five tracks of [the plan](plan-for-speed.md
 Where there is one implementation, make it a final class once the old one has gone. All but `BlockPool` and `Families` belong to one shard, and are used only on its worker.
 
 A *slot* is an object's place in its shard, and a *row* is a channel's place in `SendTable` or `ReceiveTable`. A *block* is an address, and 0 is none.
-Each table writes and reads its own part of a checkpoint. Notes, such as credit, still leave through `Dispatch`.
+Each table writes and reads its own part of a checkpoint. Notes, such as credit, still leave through `BatchAssembler`.
 
 ## Implemented by Sending
 
@@ -152,4 +152,4 @@ record Dismiss(int epoch, int member) implements RunCommand {} // If that was th
 ```
 
 The plan, which Receiving owns, gains `rowOf(sender, receiver)`, `rank(shard)`, `mayBeCopied(shard)` and the first `Families`. The verifier gains `CheckedProgram.mayBeCopied(Class<?>)`.
-Only the build that began a run reads its plan, batches and checkpoints, so their layouts need no migration. `Course` and `RunCommand` are stored, and get new tags.
+Only the build that began a run reads its plan, batches and checkpoints, so their layouts need no migration. `ExecutionState` and `RunCommand` are stored, and get new tags.

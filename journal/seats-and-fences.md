@@ -17,7 +17,7 @@ A group never shrinks because a voter is down. With two seats left of three, los
 where the third voter might only have been paused.
 
 **Evidence.** With the fence left open at restart, the tests of the two known failures both fail: the stale voter and the
-wiped pair each elect a leader. With it, both pass. `SurveyTest` tries every quorum against every fate of two to five
+wiped pair each elect a leader. With it, both pass. `HandshakeRepliesTest` tries every quorum against every fate of two to five
 seats, with at most one damaged disk.
 
 **Two surprises in Ratis 3.3.0,** each found by a test.
@@ -51,4 +51,4 @@ leaders, at 11, 44 and 97 s. The price is that a spare which has recovered may w
 
 **A folder that was still locked.** Ratis closes a server by itself, for instance when a paused voter wakes and is told
 that it has been replaced. A second `close` then returns at once, so we opened the seat again while the first was still
-letting go, and Ratis logged `OverlappingFileLockException`. `VoterTest` met that lock in 3 of 3 tries, until `close` waited.
+letting go, and Ratis logged `OverlappingFileLockException`. `RatisReplicaTest` met that lock in 3 of 3 tries, until `close` waited.

@@ -38,7 +38,7 @@ The commit's invariant does not change: *every word is in its receiver's checkpo
    So `OutLink.seal` caps `coveredAtSeal` at `endAtCheckpoint`. Today it takes all that was acked before the receiver's checkpoint to be in it.
 5. **A restored receiver** is sent all from `covered`. Of batches before `taken` it applies only the futures and the wired channels' segments and marks, since it has had their notes. Repeats are dropped by position.
    **Its link goes on from `covered`.** Its acks, and the `covered` of its next checkpoint, count only what it has applied since, and never jump to `taken`.
-   Skipping the notes is only a precaution: `Dispatch` already allows any note to be applied twice.
+   Skipping the notes is only a precaution: `BatchAssembler` already allows any note to be applied twice.
 
 Nothing is left out of an interim checkpoint, of a child's or a reply's channel, of a merge's sorted round, or of a channel that [two copies](copies-of-a-shard.md) send on. There one copy's words could be
 left out after the other's were dropped as repeats, and the second would then resume beyond a gap.

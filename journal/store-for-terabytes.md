@@ -18,5 +18,5 @@ This is a design. None of it has been built or measured.
 
 ## What must keep holding
 - A result is reported only once [its holders know that it is saved](confirming-to-the-holders.md). For a large one, that is the holders of its manifest.
-- `Custody` can't read a terabyte back before each save. It must ask only for the chunks' presence, since each was read back when it was written.
+- `ReplicationCheck` can't read a terabyte back before each save. It must ask only for the chunks' presence, since each was read back when it was written.
 - `Trimmer`'s order of steps carries over to groups: stamp, read back the holders that stay, commit, and delete only what is untouched.

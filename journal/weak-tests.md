@@ -8,7 +8,7 @@ At `1aa4a72` an independent review listed the tests that had been loosened after
 | `RandomFaults`, a disk from when its node voted alone | [Restored](bugs/lone-founder-rolled-back-simulated.md). |
 | `RandomFaults`, a spoilt disk beside an empty log | It had been restored already. |
 | `LocalRecovery` | It judges every move of a recovery again. Any earlier long cut or suspicion still excused a machine, and now only one in the last 10 s does (`LocalRecoveryTest`). 5,400 fresh schedules passed with that. **Left:** an entry that only sets a node aside looks like any other placement, and is not judged. |
-| `HealthTest`, elections under overload, and the deleted case of `VoterTest` | Those two assertions still pass whenever the voters are overloaded. What they excuse is [an open bug](bugs/overload-keeps-restarting-seats.md), with a test of its own. |
+| `HealthTest`, elections under overload, and the deleted case of `RatisReplicaTest` | Those two assertions still pass whenever the voters are overloaded. What they excuse is [an open bug](bugs/overload-keeps-restarting-seats.md), with a test of its own. |
 | `TasksTest` | Its scripts run with shortcuts too. Two cases then fail on time, which is [an open bug](bugs/move-drops-work-done-ahead.md). |
 | `Script`, which takes no shortcuts | Left. Random schedules take them, and so do the scripts of gathering, turns and tasks. |
 | `LongMethodTest` and the watchdog | Left. The watchdog can't see a long loop advance, so about one schedule of `fanout` in 300 with [wider faults](ten-thousand-schedules.md) fails though it would end. docs/testing.md no longer claims that the message says so. |

@@ -18,7 +18,7 @@ So a seat now says which leaders its log has (`Replica.draws`), in surveys and w
 - A recovery at a higher version no longer passes for the later if its log lacks the other recovery. The one with a majority is elected, and [gives the other up](second-restore-lets-a-disk-halt-the-cluster.md).
 
 **Test.** `SecondHistoryTest.aDiskOfAHistoryThatWasLeftAtARestoreNeverAnswersForTheCluster`, and there also `aDiskOfAHistoryThatWasLeftAtARestoreIsNotElectedThoughThereWasNoRecovery`,
-`norIsItWhenTheMarksHadYetToHearOfTheRecovery` and `aCandidateThatLacksTheLeaderOfANodesMarkIsNotHeard`. `SurveyTest.aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery`.
+`norIsItWhenTheMarksHadYetToHearOfTheRecovery` and `aCandidateThatLacksTheLeaderOfANodesMarkIsNotHeard`. `HandshakeRepliesTest.aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery`.
 
 **Cost.** A submission takes one more round trip among the voters. Answers to surveys carry the mark. They and requests for votes grow by about ten bytes for each leader that the cluster has had, and a reopened seat reads its log once more.
 

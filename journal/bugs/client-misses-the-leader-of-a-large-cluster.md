@@ -12,6 +12,6 @@ first voters. The check before it had found a node that answers, five at a time 
 that one in every search, and five others from its second on. The page's neighbour, a new leader whose own first join is turned
 away, was not looked into.
 
-**Test.** `LeaderSearchTest`, and `ReachTest.manySilentNodesAreNotWaitedForInTurn`.
+**Test.** `LeaderSearchTest`, and `ConnectivityCheckTest.manySilentNodesAreNotWaitedForInTurn`.
 
 **Cost.** A client opens a few more connections while it finds no leader.

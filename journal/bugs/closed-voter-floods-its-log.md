@@ -6,6 +6,6 @@
 
 **Fix.** They are sorted. The list of silent nodes follows the configuration, and so was steady already.
 
-**Test.** `SurveyTest.theDisksThatAreAheadAreListedInOneOrderWhicheverAnswersFirst`.
+**Test.** `HandshakeRepliesTest.theDisksThatAreAheadAreListedInOneOrderWhicheverAnswersFirst`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ of a run, or a `Restore`, that the log refuses is committed in pieces of 1 MiB (
 applies the entry with the last (`Pieces`). A command of over 64 MiB fails its run, and says so; no test reaches that from a run.
 `ModelReplica` has the real limit.
 
-**Test.** `SubmissionTest` (1,000 machines of 64 cores), `PiecesTest` (a commit of 10,000 shards with 32 layers each, with a
+**Test.** `SubmissionTest` (1,000 machines of 64 cores), `PartialEntriesTest` (a commit of 10,000 shards with 32 layers each, with a
 snapshot after every piece; `Reassign` and `Fail`), and `LargeEntryTest` on real Ratis.
 
 **Cost.** A run is cut more coarsely from about 1,400 cores on, and its objects use at most about 8,200 cores; tasks can still be

@@ -8,6 +8,6 @@
 
 **Fix.** It names no leaders while the latest snapshot is beyond what has been applied. A survey takes that for not knowing.
 
-**Test.** `LoggedDrawsTest`, which failed before.
+**Test.** `LoggedLeaderNoncesTest`, which failed before.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** That of [the lagging voter](lagging-voter-refuses-new-seats.md). A granted vote no longer names the voter's last entry.
 
-**Test.** `StrangersTest`, on Ratis.
+**Test.** `UnknownCandidatesTest`, on Ratis.
 
 **Cost.** None of its own.

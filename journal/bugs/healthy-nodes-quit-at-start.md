@@ -12,6 +12,6 @@ not up yet counted for nothing.
 away only if most of those that it asks object. A node that has joined before, and can't resolve or bind its address, exits with
 1, so that its supervisor tries again.
 
-**Test.** `FindingTheClusterTest.aNodeThatHasBelongedIsNotStoppedForGoodByWhatItMeetsAtItsStart`, and `ReachTest`.
+**Test.** `FindingTheClusterTest.aNodeThatHasBelongedIsNotStoppedForGoodByWhatItMeetsAtItsStart`, and `ConnectivityCheckTest`.
 
 **Cost.** A new node with the wrong folder waits, and does not exit, while most founders are down.

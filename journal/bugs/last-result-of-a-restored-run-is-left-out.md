@@ -27,7 +27,7 @@ We weighed having every disk that returns late strand all that is unconfirmed. T
 The bytes stay on that disk, and `results --data` on its folder alone lists them until its node has joined.
 
 **The tests then** were `StrandedResultsTest`, of which three cases fail without the fix, and one shows that nothing is added in a single history. `itIsKeptThoughItsDiskKnowsNothingThatTheBackupLacks` was expected to fail.
-`FindingsTest.anEndRulesOutNoResultOfAnotherHistory` has the disks that know different leaders.
+`DiskInventoryTest.anEndRulesOutNoResultOfAnotherHistory` has the disks that know different leaders.
 Three more cases of `StrandedResultsTest` fail without the second fix, and one shows that a disk that returns late adds nothing in a single history.
 
 **Cost.** An index may have a new kind of record, in the old shape: a build without this fix reads it as unconfirmed results. Inventories and indexes' requests are longer.

@@ -12,6 +12,6 @@ and the lease learnt of the mark only with the next promise.
 With sixteen such clusters at once, on cores that had seven times too much to do, some still gave no answer in 25 s, though their leases were in order. Seats were then restarting with longer timeouts, so we take that for
 [the elections of starved voters](overload-keeps-restarting-seats.md). With eight at once on less busy cores, all of 32 answered.
 
-**Test.** `LeaseKeeperTest`.
+**Test.** `HardStateCacheTest`.
 
 **Cost.** One more write to memory in a disk's life.

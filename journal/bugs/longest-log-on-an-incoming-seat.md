@@ -9,8 +9,8 @@
 **Fix.** It [sends its log to the others](longest-log-on-a-leaving-seat.md).
 
 The model then showed a loss beside it. A survey's floor left out an incoming seat, so as not to name a log that nobody could be elected for. But the leader may end the change, commit an entry with that seat alone,
-and then go back to an old disk. Now that such a log can be passed on, the floor includes it. The case of `SurveyTest` that demanded the lower floor demands the higher.
+and then go back to an old disk. Now that such a log can be passed on, the floor includes it. The case of `HandshakeRepliesTest` that demanded the lower floor demands the higher.
 
-**Test.** `RelayedLogTest.aFourthIsComingInOfWhichOneFollowerHasHeard` on Ratis, `OpenGroupBugsTest.aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry` and `SurveyTest.anIncomingSeatRaisesTheFloor`.
+**Test.** `RelayedLogTest.aFourthIsComingInOfWhichOneFollowerHasHeard` on Ratis, `OpenGroupBugsTest.aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry` and `HandshakeRepliesTest.anIncomingSeatRaisesTheFloor`.
 
 **Cost.** After a power cut in such a moment, the election takes 3 s longer.

@@ -11,7 +11,7 @@ A survey now asks nodes instead of seats, and fails while any mark is beyond its
 A leader whose ledger lacks a node's mark retires nothing there, and halts the group until `idem cluster recover`. A node does not follow a view that lacks its mark.
 Two old disks among a former group of three have [a fix of their own](two-old-founders-of-a-grown-cluster.md).
 
-**Test.** `OldDisksTest.oneOldDiskAndOneThatWasOnlyDownDoNotReviveTheirGroup`, `SecondHistoryTest.aHistoryThatMeetsADiskFromAnotherHaltsUntilARecoveryHasKeptTheRunsOfBoth`, `SurveyTest`, and the random schedules of `GroupSchedulesTest`.
+**Test.** `OldDisksTest.oneOldDiskAndOneThatWasOnlyDownDoNotReviveTheirGroup`, `SecondHistoryTest.aHistoryThatMeetsADiskFromAnotherHaltsUntilARecoveryHasKeptTheRunsOfBoth`, `HandshakeRepliesTest`, and the random schedules of `GroupSchedulesTest`.
 
 **Cost.** Every node syncs a small mirrored file when it joins, and at most once a second while the ledger changes. A term has one more entry, and adds 16 bytes to the ledger for good.
 The ledger, its entries, views, joins, seats' reports and surveys changed their formats. A cluster whose voters were restored from a backup now stops serving when it meets a later disk, and the recovery that follows ends its running runs. Speed was not measured.

@@ -16,7 +16,7 @@ object had come to share a node with other empty shards than at first, so a deal
 **Still open.** A node that restarts before its guard has given a verdict counts only on that node, at its second restart. A new leader counts deals from zero.
 The review's script passed at `9815d2ec` in a run of all the scripts. At `e9113150` it failed in its sixth trial, after four restarts. With three copies of it on each of those commits at once, two on each failed, and the others could not tell.
 A node's first such restart could count as a filling too, but the run on its cores may have been a bystander. That has not been tried.
-`SuspectsTest.aRunThatHasRestartedThreeNodesOnceEachIsFailed`, which is expected to fail, shows only that the nodes' notes don't add up.
+`CrashLoopGuardTest.aRunThatHasRestartedThreeNodesOnceEachIsFailed`, which is expected to fail, shows only that the nodes' notes don't add up.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned`. The guard's part has only the review's script, on real nodes.

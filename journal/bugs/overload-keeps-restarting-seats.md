@@ -14,7 +14,7 @@ The simulator hid it, since its seats changed their timeouts without a restart.
 **Fix.** `Timing` asks for a restart only when the timeouts have been far too short for as long as the allowance that is needed, or far too long for a minute.
 Each restart for a delay at least doubles the allowance. The simulator's seats now keep the timeouts that they start with, as Ratis does, and are restarted by the same code.
 
-**Test.** `SteadyDelayTest.aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats` counts 3 restarts, and counted 34 with the old rule. `TimingTest` has the rule's edges.
+**Test.** `SteadyDelayTest.aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats` counts 3 restarts, and counted 34 with the old rule. `ElectionTimeoutsTest` has the rule's edges.
 
 **A second cause.** A tester then starved 56 real nodes on six cores. The old build went through six leaders, with gaps of up to 37 s, and finished no run. This one had two leaders
 and finished four runs in one trial. In another it had six, with gaps of up to 16 s, and answered no `status` for 158 s. One quick answer ends a delay, and a starved machine gives many, so the timeouts seldom grew.

@@ -11,6 +11,6 @@ submission looked at the refusal. `Fail` could be too large in the same way.
 **Fix.** A span keeps at most 400 characters of a name, and `Fail` 8,000 of its reason, from both ends. Any other large command
 [goes in pieces, or fails its run](commit-too-large-for-the-log.md).
 
-**Test.** `LargeEntryTest.anObjectWithAnEnormousNameSavesItsResult`, and `PiecesTest` for `Fail`.
+**Test.** `LargeEntryTest.anObjectWithAnEnormousNameSavesItsResult`, and `PartialEntriesTest` for `Fail`.
 
 **Cost.** Very long names are shown shortened in traces and in the reason for a failure.

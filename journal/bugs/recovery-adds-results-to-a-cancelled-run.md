@@ -13,11 +13,11 @@ that have parted know the same end, no disk knows of more results, and every dis
 **What that left.** If only one history's end can be seen, because the other's disks are down or lost, the results are still added. The disks hold the same bytes as if they had been saved there, and a loss is worse.
 By a tester's reading, the same goes for a run that had stopped before an earlier recovery, since a disk does not count the ends that it brought from a history which it has left.
 
-**The tests then** were `StrandedResultsTest.nothingIsAddedToARunThatWasCancelledJustBeforeTheBackup` and `FindingsTest.anEndThatBothHistoriesHaveRulesOutAllOthers`, which fail without the fix. The second also shows that a third history keeps the result.
-`FindingsTest.soDoesOneThatTheOtherHistorysDisksHaveYetToHearOf` was expected to fail.
+**The tests then** were `StrandedResultsTest.nothingIsAddedToARunThatWasCancelledJustBeforeTheBackup` and `DiskInventoryTest.anEndThatBothHistoriesHaveRulesOutAllOthers`, which fail without the fix. The second also shows that a third history keeps the result.
+`DiskInventoryTest.soDoesOneThatTheOtherHistorysDisksHaveYetToHearOf` was expected to fail.
 
 **Cost.** An inventory names each stopped run once more.
 
 **The last fix** replaced all of that. [Holders sync that a result is saved](../confirming-to-the-holders.md) before a client is told, so a recovery adds no unconfirmed result to a run whose end it knows.
 
-**Test.** `StrandedResultsTest.nothingIsAddedToACancelledRunThatAnotherHistoryOnlyStored` and `FindingsTest.anEndRulesOutWhatWasOnlyStoredButNotWhatAnotherHistorySaved`.
+**Test.** `StrandedResultsTest.nothingIsAddedToACancelledRunThatAnotherHistoryOnlyStored` and `DiskInventoryTest.anEndRulesOutWhatWasOnlyStoredButNotWhatAnotherHistorySaved`.

@@ -2,7 +2,7 @@ package idem.fuzzer;
 
 import idem.cluster.store.Sha256;
 import idem.engine.coordinator.Coordinator;
-import idem.engine.frames.StrandThread;
+import idem.engine.frames.ProgramThread;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.ports.BlobGoneException;
@@ -51,7 +51,7 @@ final class RealThreads {
     private final Dice dice;
     private final Layout layout;
     private final HostSettings settings;
-    private final Map<String, byte[]> lasting = new ConcurrentHashMap<>();
+    private final Map<String, byte[]> durable = new ConcurrentHashMap<>();
     private final Map<String, byte[]> checkpoints = new ConcurrentHashMap<>();
     private final List<Host> hosts = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
@@ -70,9 +70,9 @@ final class RealThreads {
                 new HostSettings(3, dice.scale(16 << 10, 8 << 20), dice.oneIn(3) ? tuning.withEagerInterims() : tuning);
         var submission = layout.submission();
         state = RunState.submitted(
-                        put(lasting, submission.plan()),
+                        put(durable, submission.plan()),
                         submission.packs().stream()
-                                .map(pack -> put(lasting, pack))
+                                .map(pack -> put(durable, pack))
                                 .toList(),
                         submission.shards())
                 .along(submission.line());
@@ -129,7 +129,7 @@ final class RealThreads {
         } else if (state.phase() == Phase.FAILED || outcome == null) {
             violations.add(new Violation(Promise.P5, "the run failed: " + state.error()));
         } else {
-            byte[] encoded = Objects.requireNonNull(lasting.get(outcome.sha256()));
+            byte[] encoded = Objects.requireNonNull(durable.get(outcome.sha256()));
             violations.addAll(Answers.compare(
                     subject, state.results(), RecordCodec.of(Outcome.class).decode(encoded)));
         }
@@ -211,7 +211,7 @@ final class RealThreads {
                 1,
                 TimeUnit.DAYS,
                 new LinkedBlockingQueue<>(),
-                task -> new StrandThread(task, "worker"),
+                task -> new ProgramThread(task, "worker"),
                 new ThreadPoolExecutor.DiscardPolicy());
         final ScheduledThreadPoolExecutor wire =
                 new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
@@ -297,15 +297,15 @@ final class RealThreads {
         }
 
         @Override
-        public CompletableFuture<BlobRef> putLasting(byte[] content) {
-            return CompletableFuture.completedFuture(put(lasting, content));
+        public CompletableFuture<BlobRef> putDurable(byte[] content) {
+            return CompletableFuture.completedFuture(put(durable, content));
         }
 
         @Override
         public CompletableFuture<byte[]> get(BlobRef blob) {
             return CompletableFuture.supplyAsync(
                     () -> {
-                        byte[] content = lasting.getOrDefault(blob.sha256(), checkpoints.get(blob.sha256()));
+                        byte[] content = durable.getOrDefault(blob.sha256(), checkpoints.get(blob.sha256()));
                         if (content == null) {
                             throw new BlobGoneException("destroyed");
                         }

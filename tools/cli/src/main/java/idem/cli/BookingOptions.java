@@ -1,6 +1,6 @@
 package idem.cli;
 
-import idem.cluster.ledger.Booking;
+import idem.cluster.ledger.RunOptions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -28,8 +28,8 @@ final class BookingOptions {
             description = "Runs with a higher number leave the queue first (default: 0).")
     private int priority;
 
-    Booking booking() {
-        return new Booking(checked("--name", name), checked("--key", key), priority);
+    RunOptions booking() {
+        return new RunOptions(checked("--name", name), checked("--key", key), priority);
     }
 
     /** An empty key, as from a variable that was not set, would silently protect nothing. */

@@ -3,9 +3,9 @@ package idem.cli;
 import idem.cli.manifest.Provenance;
 import idem.cli.report.ProgressLine;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Build;
 import idem.verifier.program.CheckedProgram;
@@ -51,7 +51,7 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
                 inputHashes.settings());
     }
 
-    SubmittedRun submitTo(ClusterClient client, UUID identity, Booking booking, PrintWriter err) {
+    SubmittedRun submitTo(ClusterClient client, UUID identity, RunOptions booking, PrintWriter err) {
         long startNs = System.nanoTime() - checkNs;
         long id;
         try (var _ = new ProgressLine(err, () -> "handing " + name + " to the cluster")) {

@@ -2,8 +2,8 @@ package idem.cli;
 
 import idem.cluster.local.LocalCluster;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
-import idem.cluster.transport.Reach;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.ConnectivityCheck;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +28,7 @@ final class ClusterDownCommand extends Subcommand {
     private boolean stillAnswers() throws InterruptedException {
         try {
             ClusterConfig config = cluster.load();
-            var _ = Reach.find(config.in(Era.FIRST), config.founders());
+            var _ = ConnectivityCheck.find(config.in(ClusterGeneration.FIRST), config.founders());
             return true;
         } catch (IOException _) {
             return false;

@@ -4,7 +4,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Reach;
+import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -52,7 +52,7 @@ final class ClusterOption {
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
             KnownNodes known = KnownNodes.forCommand(folder, config);
-            client.alsoAsk(Reach.find(config, known.all()), known.all());
+            client.alsoAsk(ConnectivityCheck.find(config, known.all()), known.all());
             client.whenLostAsk(known::allByNow);
             client.onStatus(known::learn);
             // A command may be given a run's identity, so RunOption judges the name.

@@ -10,8 +10,8 @@ import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
-import idem.cluster.transport.Reach;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Transport;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
@@ -75,8 +75,8 @@ final class ClusterRecoverCommand extends Subcommand {
         if (LocalCluster.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
-                try (Transport transport = Transport.client(config.in(Era.FIRST))) {
-                    Reach.requireThisBuild(transport, nodes);
+                try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
+                    ConnectivityCheck.requireThisBuild(transport, nodes);
                 }
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());

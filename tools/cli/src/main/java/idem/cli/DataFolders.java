@@ -3,7 +3,7 @@ package idem.cli;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.node.DiskReader;
 import idem.cluster.protocol.DiskContents;
-import idem.cluster.recovery.Findings;
+import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
@@ -37,7 +37,7 @@ final class DataFolders {
 
     /** Warns of whatever can't be read, and fails only if no folder can. */
     List<FoundRun> runs(PrintWriter err) throws IOException {
-        Findings findings = new Findings();
+        DiskInventory findings = new DiskInventory();
         List<IOException> failures = new ArrayList<>();
         for (int disk = 0; disk < disks.size(); disk++) {
             try {

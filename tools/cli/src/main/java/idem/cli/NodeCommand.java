@@ -1,17 +1,17 @@
 package idem.cli;
 
 import idem.cluster.node.AddressUnavailableException;
-import idem.cluster.node.Crowding;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.node.SmallHeapMode;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.Binding;
+import idem.cluster.transport.BootstrapToken;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
-import idem.cluster.transport.FoundingRight;
-import idem.cluster.transport.Reach;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.net.BindException;
@@ -73,7 +73,7 @@ final class NodeCommand extends Subcommand {
             names = "--warm-up",
             paramLabel = "SECONDS",
             description = "Once idle, exercise the runtime for so long, or until a run comes (default: 20).")
-    private int warmUpS = Crowding.isCrowded() ? 0 : 20;
+    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : 20;
 
     /**
      * Lets a test cut and delay links without root; there is no gain to measure. It is off since any client of the
@@ -109,7 +109,7 @@ final class NodeCommand extends Subcommand {
         try {
             if (found) {
                 Node.format(config, own, data);
-                FoundingRight.useUp(cluster.folder());
+                BootstrapToken.useUp(cluster.folder());
             }
             return NodeRunner.start(settings);
         } catch (AddressUnavailableException e) {
@@ -140,7 +140,7 @@ final class NodeCommand extends Subcommand {
                 .toList();
         try {
             if (!others.isEmpty()) {
-                var _ = Reach.find(config.in(Era.FIRST), others);
+                var _ = ConnectivityCheck.find(config.in(ClusterGeneration.FIRST), others);
             }
         } catch (TurnedAwayException e) {
             if (node.hasEverJoined()) {

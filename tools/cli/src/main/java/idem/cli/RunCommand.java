@@ -3,7 +3,7 @@ package idem.cli;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.LogReader;
-import idem.cluster.ledger.Booking;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
@@ -56,7 +56,7 @@ final class RunCommand extends Subcommand {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());
             UUID identity = UUID.randomUUID();
-            SubmittedRun run = candidate.submitTo(client, identity, Booking.NONE, stderr());
+            SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE, stderr());
             json.nameRun(run.id(), run.identity());
             cluster.keepFolder(true);
             lastWords.replace(

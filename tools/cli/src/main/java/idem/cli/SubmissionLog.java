@@ -2,8 +2,8 @@ package idem.cli;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.SealedFile;
-import idem.cluster.ledger.Account;
-import idem.cluster.ledger.Standing;
+import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import java.io.IOException;
@@ -101,7 +101,7 @@ final class SubmissionLog {
                     + cluster.behind().getFirst() + "; run `idem cluster recover`");
         }
         cluster.nodes().stream()
-                .filter(node -> node.standing() == Standing.SUSPECTED && node.account() == Account.AHEAD)
+                .filter(node -> node.standing() == NodeState.SUSPECTED && node.account() == DiskReconciliation.AHEAD)
                 .forEach(node -> warnings.add(node.address() + " is down, and its disk may have results that"
                         + " the cluster has forgotten; start it, and run `idem cluster recover`"));
         return warnings;

@@ -2,7 +2,7 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.ledger.Booking;
+import idem.cluster.ledger.RunOptions;
 import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class SubmitCommand extends Subcommand {
             throw CommandException.badUsage(
                     "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
         }
-        Booking booking = options.booking();
+        RunOptions booking = options.booking();
         // The check takes a second or more, and so does finding the leader of a large cluster.
         try (var check = new Background<>("check", () -> Candidate.of(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
@@ -50,7 +50,7 @@ final class SubmitCommand extends Subcommand {
         }
     }
 
-    private int submit(Candidate candidate, Booking booking, ClusterClient client) throws IOException {
+    private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
             out.mayHold(client.status().runs().stream()

@@ -5,7 +5,7 @@ import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalNode;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.local.StartCache;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -49,8 +49,8 @@ public final class Training {
             throws IOException, InterruptedException {
         Path draft = Files.createTempFile(cache.file().getParent(), "draft-", ".aot");
         NodeOptions recorded = SMALL.withJvmOptions(cache.optionsToRecord(draft));
-        try (LocalCluster cluster = LocalCluster.start(Seat.MOST + 1, SMALL, tls)) {
-            cluster.node(Seat.MOST).wipe();
+        try (LocalCluster cluster = LocalCluster.start(VoterId.MOST + 1, SMALL, tls)) {
+            cluster.node(VoterId.MOST).wipe();
             try (LocalCluster again = LocalCluster.start(cluster.folder(), recorded, Lifetime.TIED)) {
                 for (String program : PROGRAMS) {
                     run(program, cluster.folder());
@@ -58,7 +58,7 @@ public final class Training {
                 if (clientCache != null) {
                     recordClient(cache, clientCache, cluster.folder());
                 }
-                end(again.node(Seat.MOST), draft);
+                end(again.node(VoterId.MOST), draft);
             }
             Files.move(draft, cache.file(), StandardCopyOption.ATOMIC_MOVE);
         } finally {

@@ -3,18 +3,18 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
-import idem.cluster.ledger.Applicant;
-import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.IndexProgress;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.Folders;
 import idem.cluster.node.DiskReader;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.IndexSummary;
-import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Request;
-import idem.cluster.recovery.Findings;
+import idem.cluster.recovery.DiskInventory;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -191,8 +191,10 @@ class RecoverCommandTest {
     void aStoppedDiskThatIsAheadIsWarnedOfUnderEveryLeader() throws Exception {
         succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
         Address ahead = FreePorts.onLoopback(1).getFirst();
-        var index = new IndexSummary(Map.of("forgotten", new Extent(1, 1, Set.of(), true, Set.of(), Set.of())), true);
-        var join = new Request.Join(new Applicant(1, "ahead", ahead, "ahead", 1), 0, Mark.NONE, Set.of(), index);
+        var index = new IndexSummary(
+                Map.of("forgotten", new IndexProgress(1, 1, Set.of(), true, Set.of(), Set.of())), true);
+        var join = new Request.Join(
+                new NodeIdentity(1, "ahead", ahead, "ahead", 1), 0, CommitWatermark.NONE, Set.of(), index);
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));
         try (Transport transport = Transport.client(config);
                 ClusterClient client = ClusterClient.connect(config)) {
@@ -251,7 +253,7 @@ class RecoverCommandTest {
 
     /** Each blob is on two or three of the five disks, and the receipt need not be on those that the result is on. */
     private List<Path> twoDisksWithACopyOfEverything() throws IOException {
-        Findings findings = new Findings();
+        DiskInventory findings = new DiskInventory();
         for (int node = 0; node < 5; node++) {
             findings.add(node, new DiskReader(data(node)).contents());
         }

@@ -9,7 +9,7 @@ import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
@@ -100,7 +100,7 @@ class SubmissionLogTest {
                 0,
                 0);
         return new ClusterStatus(
-                Era.FIRST,
+                ClusterGeneration.FIRST,
                 new Leader(1, Address.loopback(1)),
                 List.of(),
                 List.of(),

@@ -1,7 +1,7 @@
 package idem.testkit.cluster;
 
-import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
 import idem.cluster.protocol.Calls;
@@ -71,15 +71,15 @@ final class Client {
     }
 
     void submit() {
-        submit("only", "", Booking.NONE, this::watch);
+        submit("only", "", RunOptions.NONE, this::watch);
     }
 
     /** Submits a run of the program, and passes on its number. With another {@code code}, it passes for another program. */
-    void submit(String identity, String code, Booking booking, LongConsumer accepted) {
+    void submit(String identity, String code, RunOptions booking, LongConsumer accepted) {
         Submission submission = world.layout.submission();
         List<CompletableFuture<BlobRef>> uploads = Stream.concat(
                         Stream.of(submission.plan()), submission.packsAndOriginals().stream())
-                .map(blobs::putLasting)
+                .map(blobs::putDurable)
                 .toList();
         var _ = CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {

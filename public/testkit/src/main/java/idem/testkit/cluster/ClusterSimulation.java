@@ -6,7 +6,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
-import idem.engine.frames.StrandThread;
+import idem.engine.frames.ProgramThread;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
@@ -87,7 +87,7 @@ public final class ClusterSimulation {
 
     /** A checkpoint can hold an exception, whose stack trace would otherwise make the schedule depend on who called. */
     static <T> T onOwnThread(Supplier<T> schedule) {
-        return CompletableFuture.supplyAsync(schedule, task -> new StrandThread(task, "schedule").start())
+        return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
     }
 

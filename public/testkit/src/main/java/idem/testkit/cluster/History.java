@@ -4,8 +4,8 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.LogPosition;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.engine.run.RunState;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class History {
         this.onFork = onFork;
     }
 
-    LogEntry newEntry(@Nullable LogEntry previous, long term, @Nullable Entry change, Seating seating) {
+    LogEntry newEntry(@Nullable LogEntry previous, long term, @Nullable Entry change, VoterConfiguration seating) {
         entries.add(new LogEntry(entries.size(), previous, term, change, seating));
         return entries.getLast();
     }
@@ -79,7 +79,7 @@ final class History {
         return committed.getLast().position;
     }
 
-    List<Seat> seats() {
+    List<VoterId> seats() {
         return committed.getLast().seating.all();
     }
 

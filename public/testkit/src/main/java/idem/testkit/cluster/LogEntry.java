@@ -3,7 +3,7 @@ package idem.testkit.cluster;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.protocol.LogPosition;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +18,10 @@ final class LogEntry {
     /** Null in an entry of Raft's own, which sets the configuration. */
     final @Nullable Entry change;
 
-    final Seating seating;
+    final VoterConfiguration seating;
     final Ledger ledger;
 
-    LogEntry(int id, @Nullable LogEntry previous, long term, @Nullable Entry change, Seating seating) {
+    LogEntry(int id, @Nullable LogEntry previous, long term, @Nullable Entry change, VoterConfiguration seating) {
         this.id = id;
         this.previous = previous;
         this.change = change;

@@ -1,8 +1,8 @@
 package idem.testkit.cluster;
 
 import idem.cluster.index.RecordLog;
-import idem.cluster.protocol.Mark;
-import idem.cluster.store.Shelf;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.store.RetentionClass;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** What one disk has synced. A write that its process did not live to finish has left nothing here. */
 final class ModelDisk implements RecordLog {
-    record Copy(String sha256, Shelf shelf) {}
+    record Copy(String sha256, RetentionClass shelf) {}
 
     final String folder;
     final Map<Copy, byte[]> blobs = new LinkedHashMap<>();
@@ -21,7 +21,7 @@ final class ModelDisk implements RecordLog {
     final Set<String> remade = new HashSet<>();
     final Set<String> spoilt = new HashSet<>();
     long history;
-    Mark mark = Mark.NONE;
+    CommitWatermark mark = CommitWatermark.NONE;
     Set<Long> draws = Set.of();
 
     /** Whether it takes blobs, and then can't read them back. */
@@ -48,8 +48,8 @@ final class ModelDisk implements RecordLog {
         return copy;
     }
 
-    boolean hasLasting(String sha256) {
-        return blobs.containsKey(new Copy(sha256, new Shelf.Lasting()));
+    boolean hasDurable(String sha256) {
+        return blobs.containsKey(new Copy(sha256, new RetentionClass.Durable()));
     }
 
     @Override

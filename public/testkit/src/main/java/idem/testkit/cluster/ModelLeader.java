@@ -1,8 +1,8 @@
 package idem.testkit.cluster;
 
 import idem.cluster.ledger.Entry;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,15 +25,15 @@ final class ModelLeader {
     private final ModelReplica replica;
     private final Loop loop;
     private final long term;
-    private final Map<Seat, Long> confirmed = new HashMap<>();
-    private final Set<Seat> beingCalled = new HashSet<>();
+    private final Map<VoterId, Long> confirmed = new HashMap<>();
+    private final Set<VoterId> beingCalled = new HashSet<>();
     private final Map<Long, CompletableFuture<Void>> proposals = new TreeMap<>();
-    private final Set<Seat> withoutSender = new HashSet<>();
+    private final Set<VoterId> withoutSender = new HashSet<>();
     private final long firstIndex;
     private LogEntry last;
     private @Nullable LogEntry applied;
     /** The seats that a change under way is to end with. */
-    private List<Seat> wanted = List.of();
+    private List<VoterId> wanted = List.of();
 
     private CompletableFuture<Void> reseated = new CompletableFuture<>();
     private boolean over;
@@ -57,13 +57,13 @@ final class ModelLeader {
         return applied != null;
     }
 
-    Optional<Seating> committedSeating() {
+    Optional<VoterConfiguration> committedSeating() {
         return Optional.ofNullable(applied)
                 .map(entry -> entry.seating)
                 .filter(seating -> seating.equals(last.seating) && !seating.isChanging());
     }
 
-    List<Seat> neglected() {
+    List<VoterId> neglected() {
         return last.seating.seats().stream().filter(withoutSender::contains).toList();
     }
 
@@ -75,13 +75,13 @@ final class ModelLeader {
         return proposal;
     }
 
-    CompletableFuture<?> reseat(List<Seat> seats) {
+    CompletableFuture<?> reseat(List<VoterId> seats) {
         if (!wanted.isEmpty() || committedSeating().isEmpty()) {
             return CompletableFuture.failedFuture(new IOException("another change is under way"));
         }
-        wanted = seats.stream().sorted(Comparator.comparing(Seat::id)).toList();
+        wanted = seats.stream().sorted(Comparator.comparing(VoterId::id)).toList();
         reseated = new CompletableFuture<>();
-        for (Seat seat : wanted) {
+        for (VoterId seat : wanted) {
             if (!last.seating.seats().contains(seat) && replica.losesSender()) {
                 // With no sender to wait for, Ratis takes the seat to have caught up.
                 withoutSender.add(seat);
@@ -107,7 +107,7 @@ final class ModelLeader {
         loop.execute(this::advance);
     }
 
-    private void sendTo(Seat follower) {
+    private void sendTo(VoterId follower) {
         if (withoutSender.contains(follower) || !beingCalled.add(follower)) {
             return;
         }
@@ -142,9 +142,9 @@ final class ModelLeader {
     }
 
     private void continueChange() {
-        Seating seating = last.seating;
+        VoterConfiguration seating = last.seating;
         if (seating.isChanging()) {
-            configure(new Seating(seating.seats(), List.of()));
+            configure(new VoterConfiguration(seating.seats(), List.of()));
         } else if (!seating.seats().contains(replica.seat())) {
             replica.stepDown();
         } else if (wanted.equals(seating.seats())) {
@@ -152,11 +152,11 @@ final class ModelLeader {
             reseated.complete(null);
         } else if (!wanted.isEmpty()
                 && wanted.stream().allMatch(seat -> seating.seats().contains(seat) || confirmed.containsKey(seat))) {
-            configure(new Seating(wanted, seating.seats()));
+            configure(new VoterConfiguration(wanted, seating.seats()));
         }
     }
 
-    private void configure(Seating next) {
+    private void configure(VoterConfiguration next) {
         last = replica.log(null, next);
         replicate();
     }

@@ -1,7 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.consensus.Fence;
-import idem.cluster.consensus.Promises;
+import idem.cluster.consensus.HardState;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.ratis.RatisSettings;
 import idem.cluster.ledger.Entry;
@@ -12,9 +12,9 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.SeatReport;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
@@ -46,8 +46,8 @@ final class ModelReplica implements Replica {
     private final ModelDisk disk;
     private final Calls calls;
     private final Loop loop;
-    private final Seat seat;
-    private final Seating first;
+    private final VoterId seat;
+    private final VoterConfiguration first;
     private final Fence fence;
     private final Runnable onChange;
     private final Duration leastTimeout;
@@ -58,7 +58,7 @@ final class ModelReplica implements Replica {
     private Loop.Timer timeout = () -> {};
     private Ledger ledger = Ledger.EMPTY;
     private LogPosition applied = LogPosition.EMPTY;
-    private @Nullable Seating appliedSeating;
+    private @Nullable VoterConfiguration appliedSeating;
     private long heardNs;
     private boolean everLed;
     private boolean closed;
@@ -67,8 +67,8 @@ final class ModelReplica implements Replica {
             World world,
             ModelDisk disk,
             Transport transport,
-            Seat seat,
-            Seating first,
+            VoterId seat,
+            VoterConfiguration first,
             Fence fence,
             Runnable onChange) {
         this.world = world;
@@ -86,7 +86,7 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public Seat seat() {
+    public VoterId seat() {
         return seat;
     }
 
@@ -125,13 +125,13 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public Seating seating() {
+    public VoterConfiguration seating() {
         LogEntry last = state().last();
         return last == null ? first : last.seating;
     }
 
     @Override
-    public Optional<Seating> committedSeating() {
+    public Optional<VoterConfiguration> committedSeating() {
         return leading != null
                 ? leading.committedSeating()
                 : Optional.ofNullable(appliedSeating)
@@ -139,12 +139,12 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public CompletableFuture<?> reseat(long term, List<Seat> seats) {
+    public CompletableFuture<?> reseat(long term, List<VoterId> seats) {
         return asLeaderOf(term, leader -> leader.reseat(seats));
     }
 
     @Override
-    public CompletableFuture<?> handOver(@Nullable Seat heir) {
+    public CompletableFuture<?> handOver(@Nullable VoterId heir) {
         return asLeaderOf(term(), _ -> {
             if (heir != null) {
                 return call(heir, new RaftCall.TakeOver(term()));
@@ -155,8 +155,8 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public SeatReport report() {
-        return new SeatReport(term(), state().log(), seating(), fence.isCurrent(state().log()));
+    public VoterReport report() {
+        return new VoterReport(term(), state().log(), seating(), fence.isCurrent(state().log()));
     }
 
     @Override
@@ -171,7 +171,7 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public List<Seat> neglected() {
+    public List<VoterId> neglected() {
         return leading == null ? List.of() : leading.neglected();
     }
 
@@ -203,8 +203,8 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public Promises promises() {
-        return new Promises(fence, term(), state().log().index());
+    public HardState promises() {
+        return new HardState(fence, term(), state().log().index());
     }
 
     @Override
@@ -232,7 +232,7 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public void relay(Seat to, LogPosition theirs, boolean whole) {
+    public void relay(VoterId to, LogPosition theirs, boolean whole) {
         world.coverage.count("logs relayed");
         Optional.ofNullable(whole ? state().last() : beforeConfiguration()).ifPresent(last -> {
             var _ = call(to, new RaftCall.Relay(last.id));
@@ -240,7 +240,7 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public void pairWith(Seat other, LogPosition end, long term) throws IOException {
+    public void pairWith(VoterId other, LogPosition end, long term) throws IOException {
         if (closed
                 || leading != null
                 || term <= term()
@@ -251,9 +251,9 @@ final class ModelReplica implements Replica {
         save(term, seat.id(), state().last());
         var _ = log(
                 null,
-                new Seating(
+                new VoterConfiguration(
                         Stream.of(seat, other)
-                                .sorted(Comparator.comparing(Seat::id))
+                                .sorted(Comparator.comparing(VoterId::id))
                                 .toList(),
                         List.of()));
     }
@@ -271,14 +271,14 @@ final class ModelReplica implements Replica {
         stepDown();
     }
 
-    static boolean isMajority(Seating seating, Predicate<Seat> agrees) {
+    static boolean isMajority(VoterConfiguration seating, Predicate<VoterId> agrees) {
         return Stream.of(seating.seats(), seating.outgoing())
                 .allMatch(seats ->
                         seats.isEmpty() || seats.stream().filter(agrees).count() > seats.size() / 2);
     }
 
     /** Yields whether the call was granted. It does so on the loop, having heeded any later term. */
-    CompletableFuture<Boolean> call(Seat to, RaftCall call) {
+    CompletableFuture<Boolean> call(VoterId to, RaftCall call) {
         var request = new Request.Raft(
                 to.id(),
                 Request.Raft.Kind.APPEND,
@@ -307,7 +307,7 @@ final class ModelReplica implements Replica {
         return doomed;
     }
 
-    LogEntry log(@Nullable Entry change, Seating seating) {
+    LogEntry log(@Nullable Entry change, VoterConfiguration seating) {
         LogEntry entry = world.history.newEntry(state().last(), term(), change, seating);
         save(term(), state().vote(), entry);
         return entry;
@@ -430,9 +430,9 @@ final class ModelReplica implements Replica {
         var vote = new RaftCall.Vote(
                 term, seat.id(), state().log(), trial, seating().established().contains(seat));
         promise(vote);
-        Set<Seat> backers = new HashSet<>();
+        Set<VoterId> backers = new HashSet<>();
         CompletableFuture<Void> won = new CompletableFuture<>();
-        for (Seat voter : seating().all()) {
+        for (VoterId voter : seating().all()) {
             var _ = (voter.equals(seat) ? CompletableFuture.completedFuture(true) : call(voter, vote))
                     .thenAccept(granted -> {
                         if (granted && backers.add(voter) && isMajority(seating(), backers::contains)) {

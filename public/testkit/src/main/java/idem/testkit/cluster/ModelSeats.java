@@ -1,15 +1,15 @@
 package idem.testkit.cluster;
 
+import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.Fence;
-import idem.cluster.consensus.Growth;
-import idem.cluster.consensus.Lease;
-import idem.cluster.consensus.Memo;
+import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.Replica;
-import idem.cluster.consensus.SeatDisk;
-import idem.cluster.protocol.Mark;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.SeatReport;
-import idem.cluster.protocol.Seating;
+import idem.cluster.consensus.RestartMarker;
+import idem.cluster.consensus.VoterDisk;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -20,7 +20,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A model of the folders of one process's seats. Their logs are never trimmed, and their disk never fills. */
-final class ModelSeats implements SeatDisk {
+final class ModelSeats implements VoterDisk {
     private final World world;
     private final Server server;
     private final ModelDisk disk;
@@ -69,23 +69,26 @@ final class ModelSeats implements SeatDisk {
     }
 
     @Override
-    public SeatReport read(Seat seat, List<Seat> first) throws IOException {
+    public VoterReport read(VoterId seat, List<VoterId> first) throws IOException {
         SeatState state = disk.seats.get(seat.id());
         if (state == null || disk.spoilt.contains(seat.id())) {
             throw new IOException("it is gone, or spoilt");
         }
         LogEntry last = state.last();
-        return new SeatReport(
-                state.term(), state.log(), last == null ? new Seating(first, List.of()) : last.seating, false);
+        return new VoterReport(
+                state.term(),
+                state.log(),
+                last == null ? new VoterConfiguration(first, List.of()) : last.seating,
+                false);
     }
 
     @Override
-    public Mark mark() {
+    public CommitWatermark mark() {
         return disk.mark;
     }
 
     @Override
-    public void keepMark(Mark mark) {
+    public void keepMark(CommitWatermark mark) {
         disk.mark = mark;
     }
 
@@ -110,32 +113,32 @@ final class ModelSeats implements SeatDisk {
     }
 
     @Override
-    public Growth growth() {
+    public ReconfigurationMarker growth() {
         return server.growth;
     }
 
     @Override
-    public void keepGrowth(Growth growth) {
+    public void keepGrowth(ReconfigurationMarker growth) {
         server.growth = growth;
     }
 
     @Override
-    public Memo memo() {
+    public RestartMarker memo() {
         return server.memo;
     }
 
     @Override
-    public void keepMemo(Memo memo) {
+    public void keepMemo(RestartMarker memo) {
         server.memo = memo;
     }
 
     @Override
-    public Lease lease() {
+    public CachedHardState lease() {
         return server.lease;
     }
 
     @Override
-    public void keepLease(Lease lease) {
+    public void keepLease(CachedHardState lease) {
         server.lease = lease;
     }
 
@@ -145,15 +148,16 @@ final class ModelSeats implements SeatDisk {
     }
 
     @Override
-    public Replica create(Seat seat, List<Seat> first, Fence fence, Runnable onChange) {
+    public Replica create(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) {
         disk.seats.put(seat.id(), SeatState.BLANK);
         return open(seat, first, fence, onChange);
     }
 
     @Override
-    public Replica open(Seat seat, List<Seat> first, Fence fence, Runnable onChange) {
+    public Replica open(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) {
         world.coverage.count("servers started");
-        return new ModelReplica(world, disk, transport, seat, new Seating(first, List.of()), fence, onChange);
+        return new ModelReplica(
+                world, disk, transport, seat, new VoterConfiguration(first, List.of()), fence, onChange);
     }
 
     @Override

@@ -2,7 +2,7 @@ package idem.testkit.cluster;
 
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Frame;
-import idem.cluster.transport.Idleness;
+import idem.cluster.transport.IdleTimeout;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.PendingCalls;
 import idem.cluster.transport.Route;
@@ -39,7 +39,7 @@ final class ModelSocket {
     final PendingCalls calls;
     private final ModelLinks links;
     private final Core core;
-    private final Idleness idleness;
+    private final IdleTimeout idleness;
     private final Timeline timeline;
     private final Server remote;
     /** What has been written and has yet to get through, each as what it does on arrival. */
@@ -61,7 +61,7 @@ final class ModelSocket {
         core = links.core;
         timeline = links.world.timeline;
         calls = new PendingCalls(core);
-        idleness = new Idleness(dialled);
+        idleness = new IdleTimeout(dialled);
     }
 
     void dial() {

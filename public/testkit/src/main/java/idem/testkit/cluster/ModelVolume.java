@@ -2,8 +2,8 @@ package idem.testkit.cluster;
 
 import idem.cluster.store.BlobAnswer;
 import idem.cluster.store.BlobRequest;
-import idem.cluster.store.LastingCopy;
-import idem.cluster.store.Shelf;
+import idem.cluster.store.DurableCopy;
+import idem.cluster.store.RetentionClass;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.engine.ports.Retention;
@@ -27,16 +27,16 @@ final class ModelVolume implements Volume {
     private final ModelDisk disk;
     private final Executor io;
     private final Loop clock;
-    private final Consumer<String> onLastingSynced;
+    private final Consumer<String> onDurableSynced;
     private final long openedMs;
     private final Map<Long, byte[]> drafts = new HashMap<>();
     private final Map<String, Long> writtenMs = new HashMap<>();
 
-    ModelVolume(ModelDisk disk, Executor io, Loop clock, Consumer<String> onLastingSynced) {
+    ModelVolume(ModelDisk disk, Executor io, Loop clock, Consumer<String> onDurableSynced) {
         this.disk = disk;
         this.io = io;
         this.clock = clock;
-        this.onLastingSynced = onLastingSynced;
+        this.onDurableSynced = onDurableSynced;
         openedMs = nowMs();
     }
 
@@ -47,7 +47,7 @@ final class ModelVolume implements Volume {
 
     @Override
     public void write(BlobRequest.Write write) throws IOException {
-        if (disk.refusingLayers && write.shelf() instanceof Shelf.Checkpoint) {
+        if (disk.refusingLayers && write.shelf() instanceof RetentionClass.Checkpoint) {
             throw new IOException("it takes no checkpoint");
         }
         byte[] draft = write.offset() == 0 ? new byte[write.size()] : drafts.remove(write.upload());
@@ -60,9 +60,9 @@ final class ModelVolume implements Volume {
             return;
         }
         disk.blobs.put(new ModelDisk.Copy(write.sha256(), write.shelf()), draft);
-        if (write.shelf() instanceof Shelf.Lasting) {
+        if (write.shelf() instanceof RetentionClass.Durable) {
             writtenMs.put(write.sha256(), nowMs());
-            onLastingSynced.accept(write.sha256());
+            onDurableSynced.accept(write.sha256());
         }
     }
 
@@ -85,25 +85,25 @@ final class ModelVolume implements Volume {
 
     @Override
     public boolean hold(String sha256, long readWithinMs) {
-        if (disk.hasLasting(sha256)) {
+        if (disk.hasDurable(sha256)) {
             writtenMs.put(sha256, Math.max(stamped(sha256).writtenMs() + 1, nowMs()));
         }
-        return disk.hasLasting(sha256) && !disk.denying;
+        return disk.hasDurable(sha256) && !disk.denying;
     }
 
     @Override
     public BlobAnswer.Stock stock(String after, int most) {
-        List<LastingCopy> lasting = new ArrayList<>();
+        List<DurableCopy> durable = new ArrayList<>();
         Set<Long> runs = new TreeSet<>();
         for (ModelDisk.Copy copy : disk.blobs.keySet()) {
             switch (copy.shelf()) {
-                case Shelf.Lasting _ -> lasting.add(stamped(copy.sha256()));
-                case Shelf.Checkpoint checkpoint -> runs.add(checkpoint.run());
+                case RetentionClass.Durable _ -> durable.add(stamped(copy.sha256()));
+                case RetentionClass.Checkpoint checkpoint -> runs.add(checkpoint.run());
             }
         }
-        List<LastingCopy> page = lasting.stream()
+        List<DurableCopy> page = durable.stream()
                 .filter(copy -> copy.sha256().compareTo(after) > 0)
-                .sorted(Comparator.comparing(LastingCopy::sha256))
+                .sorted(Comparator.comparing(DurableCopy::sha256))
                 .limit(most)
                 .toList();
         String last = page.size() < most ? null : page.getLast().sha256();
@@ -114,7 +114,7 @@ final class ModelVolume implements Volume {
     public void retainCheckpoints(long run, Retention retention) {
         disk.blobs
                 .keySet()
-                .removeIf(copy -> copy.shelf() instanceof Shelf.Checkpoint(long of, int epoch)
+                .removeIf(copy -> copy.shelf() instanceof RetentionClass.Checkpoint(long of, int epoch)
                         && of == run
                         && !retention.keeps(epoch, copy.sha256()));
     }
@@ -125,9 +125,9 @@ final class ModelVolume implements Volume {
     }
 
     @Override
-    public void dropUnlessRewritten(LastingCopy orphan) {
+    public void dropUnlessRewritten(DurableCopy orphan) {
         if (stamped(orphan.sha256()).equals(orphan)) {
-            disk.blobs.remove(new ModelDisk.Copy(orphan.sha256(), new Shelf.Lasting()));
+            disk.blobs.remove(new ModelDisk.Copy(orphan.sha256(), new RetentionClass.Durable()));
         }
     }
 
@@ -145,8 +145,8 @@ final class ModelVolume implements Volume {
                 .findFirst();
     }
 
-    private LastingCopy stamped(String sha256) {
-        return new LastingCopy(sha256, writtenMs.getOrDefault(sha256, openedMs));
+    private DurableCopy stamped(String sha256) {
+        return new DurableCopy(sha256, writtenMs.getOrDefault(sha256, openedMs));
     }
 
     private long nowMs() {

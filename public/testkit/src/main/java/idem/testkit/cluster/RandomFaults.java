@@ -2,8 +2,8 @@ package idem.testkit.cluster;
 
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.store.Shelf;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.store.RetentionClass;
 import idem.cluster.transport.Address;
 import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Timeline;
@@ -160,11 +160,12 @@ final class RandomFaults {
     /** Empties a disk, or puts its backup in its place, if that is within what the cluster promises to survive. */
     private void spoil(Server server) {
         kill(server);
-        List<Seat> seats = world.history.seats();
+        List<VoterId> seats = world.history.seats();
         boolean bearable = seats.size() >= 3
                 && seats.stream().noneMatch(seat -> spoiltSeats.contains(seat.id()))
                 && server.disk.blobs.keySet().stream()
-                        .noneMatch(copy -> copy.shelf() instanceof Shelf.Lasting && world.copiesOf(copy.sha256()) < 2);
+                        .noneMatch(copy ->
+                                copy.shelf() instanceof RetentionClass.Durable && world.copiesOf(copy.sha256()) < 2);
         if (bearable) {
             spoiltSeats.addAll(server.disk.seats.keySet());
             ModelDisk backup = backups.get(server);

@@ -1,10 +1,10 @@
 package idem.testkit.cluster;
 
-import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.QueueTicket;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.ledger.Ticket;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.engine.run.Phase;
@@ -53,7 +53,7 @@ final class Rivals {
         }
         unanswered = 0;
         for (int rival = dice.between(1, MOST_RIVALS); rival > 0; rival--) {
-            var booking = new Booking("", "rival " + rival, dice.between(-1, 1));
+            var booking = new RunOptions("", "rival " + rival, dice.between(-1, 1));
             String code = dice.oneIn(2) ? "" : booking.key();
             submit(booking.key(), code, booking);
             submit(booking.key() + " again", code, booking);
@@ -61,7 +61,7 @@ final class Rivals {
         fillSoon();
     }
 
-    private void submit(String identity, String code, Booking booking) {
+    private void submit(String identity, String code, RunOptions booking) {
         unanswered++;
         world.timeline.after(
                 dice.upTo(Timeline.SECOND),
@@ -108,12 +108,12 @@ final class Rivals {
         ledger.runs().stream()
                 .filter(run -> run.state().phase() == Phase.CANCELLED && !cancelled.contains(run.id()))
                 .forEach(run -> world.breach(Promise.P5).accept("run " + run.id() + " was cancelled unasked"));
-        if (entry.change instanceof Entry.Reissue(List<Ticket.Change> changes)) {
+        if (entry.change instanceof Entry.Reissue(List<QueueTicket.Change> changes)) {
             changes.forEach(change -> judge(change, ledger));
         }
     }
 
-    private void judge(Ticket.Change change, Ledger ledger) {
+    private void judge(QueueTicket.Change change, Ledger ledger) {
         RunRecord run = ledger.run(change.run()).orElseThrow();
         if (!run.ticket().equals(change.to())) {
             return;

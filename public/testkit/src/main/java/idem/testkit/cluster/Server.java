@@ -1,8 +1,8 @@
 package idem.testkit.cluster;
 
-import idem.cluster.consensus.Growth;
-import idem.cluster.consensus.Lease;
-import idem.cluster.consensus.Memo;
+import idem.cluster.consensus.CachedHardState;
+import idem.cluster.consensus.ReconfigurationMarker;
+import idem.cluster.consensus.RestartMarker;
 import idem.cluster.transport.Address;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,12 +20,12 @@ final class Server {
     @Nullable
     Address partner;
 
-    Growth growth = Growth.NONE;
+    ReconfigurationMarker growth = ReconfigurationMarker.NONE;
 
     /** Outlives the disk and the process, but not a loss of power. */
-    Memo memo = Memo.NONE;
+    RestartMarker memo = RestartMarker.NONE;
 
-    Lease lease = Lease.NONE;
+    CachedHardState lease = CachedHardState.NONE;
 
     /** How many times as long as a usual machine this one takes. */
     double slowness;

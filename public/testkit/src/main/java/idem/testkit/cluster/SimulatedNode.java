@@ -1,8 +1,8 @@
 package idem.testkit.cluster;
 
-import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.VoterDisk;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.node.ClusterMember;
 import idem.cluster.node.Machine;
 import idem.cluster.protocol.Load;
@@ -11,8 +11,8 @@ import idem.cluster.protocol.Request;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Transport;
-import idem.engine.host.Backlogs;
 import idem.engine.host.RunHost;
+import idem.engine.host.UncommittedBudget;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -31,7 +31,7 @@ final class SimulatedNode implements Machine {
     final ModelLinks links;
     final Worker worker;
     final ClusterMember member;
-    private final Backlogs backlogs = new Backlogs();
+    private final UncommittedBudget backlogs = new UncommittedBudget();
     private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
     private final ModelDisk disk;
@@ -46,7 +46,7 @@ final class SimulatedNode implements Machine {
         worker = new Worker(core, world.conditions.clockStepNs());
         transport = new Transport(links);
         index = new ResultIndex(disk);
-        var who = new Applicant(links.self().life(), disk.folder, server.address, server.address.host(), 1);
+        var who = new NodeIdentity(links.self().life(), disk.folder, server.address, server.address.host(), 1);
         member = new ClusterMember(world.config, who, transport, this);
     }
 
@@ -66,7 +66,7 @@ final class SimulatedNode implements Machine {
     }
 
     @Override
-    public SeatDisk seats() {
+    public VoterDisk seats() {
         return new ModelSeats(
                 world,
                 links.server,

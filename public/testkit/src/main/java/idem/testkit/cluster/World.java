@@ -1,9 +1,9 @@
 package idem.testkit.cluster;
 
-import idem.cluster.consensus.Lease;
-import idem.cluster.consensus.Memo;
-import idem.cluster.ledger.Standing;
-import idem.cluster.protocol.Seat;
+import idem.cluster.consensus.CachedHardState;
+import idem.cluster.consensus.RestartMarker;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
@@ -60,7 +60,7 @@ final class World {
         }
         config = new ClusterConfig(
                 "simulated", servers.stream().map(server -> server.address).toList(), null, directUpTo);
-        Seat.founding(config)
+        VoterId.founding(config)
                 .forEach(seat -> serverAt(seat.address()).disk.seats.put(seat.id(), SeatState.BLANK));
         servers.forEach(server -> timeline.after(dice.upTo(300 * Timeline.MS), () -> boot(server)));
     }
@@ -111,8 +111,8 @@ final class World {
     /** Ends a server's process, and loses what it had not synced. */
     void kill(Server server, boolean powerStaysOn) {
         if (!powerStaysOn) {
-            server.memo = Memo.NONE;
-            server.lease = Lease.NONE;
+            server.memo = RestartMarker.NONE;
+            server.lease = CachedHardState.NONE;
         }
         SimulatedNode node = server.node;
         if (node != null) {
@@ -161,21 +161,21 @@ final class World {
         everSyncedOn.computeIfAbsent(sha256, _ -> new HashSet<>()).add(disk.folder);
     }
 
-    /** Counts the disks that have ever synced a lasting blob. */
+    /** Counts the disks that have ever synced a durable blob. */
     int timesSynced(String sha256) {
         return everSyncedOn.getOrDefault(sha256, Set.of()).size();
     }
 
     /** Counts the disks that have it now. */
     long copiesOf(String sha256) {
-        return servers.stream().filter(server -> server.disk.hasLasting(sha256)).count();
+        return servers.stream().filter(server -> server.disk.hasDurable(sha256)).count();
     }
 
     private boolean wasRemoved(ModelDisk disk) {
         return history.ledger()
                 .roster()
                 .withFolder(disk.folder)
-                .filter(node -> node.standing() == Standing.REMOVED)
+                .filter(node -> node.standing() == NodeState.REMOVED)
                 .isPresent();
     }
 

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A model of one disk's blobs. What is written is lost in a crash unless it has been synced. */
 final class Disk {
-    static final int LASTING = Integer.MAX_VALUE;
+    static final int DURABLE = Integer.MAX_VALUE;
 
     final int id;
     private final Set<Copy> unsynced = new HashSet<>();
     private final Map<Copy, byte[]> synced = new LinkedHashMap<>();
     private Map<Copy, byte[]> backup = Map.of();
 
-    /** A blob as it was put: for an epoch, or {@link #LASTING}. */
+    /** A blob as it was put: for an epoch, or {@link #DURABLE}. */
     record Copy(String sha256, int epoch) {}
 
     Disk(int id) {

@@ -4,7 +4,7 @@ import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
-import idem.engine.run.Holdup;
+import idem.engine.run.BlockedReason;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
@@ -61,7 +61,7 @@ final class Leader {
         return coordinator.progress();
     }
 
-    Optional<Holdup> holdup() {
+    Optional<BlockedReason> holdup() {
         return coordinator.holdup();
     }
 

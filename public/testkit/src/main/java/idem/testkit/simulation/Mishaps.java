@@ -3,7 +3,7 @@ package idem.testkit.simulation;
 import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 
-import idem.engine.frames.StrandThread;
+import idem.engine.frames.ProgramThread;
 import idem.engine.run.Phase;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +47,7 @@ final class Mishaps {
             cluster.timeline.after(dice.scale(10 * MS, SECOND), () -> cluster.slandered.remove(node));
             stalling = true;
             // The stalled slice keeps this thread's stack and strand, so the world goes on in another.
-            CompletableFuture.runAsync(() -> runUntil(endNs), task -> new StrandThread(task, "meanwhile").start())
+            CompletableFuture.runAsync(() -> runUntil(endNs), task -> new ProgramThread(task, "meanwhile").start())
                     .join();
             stalling = false;
         });

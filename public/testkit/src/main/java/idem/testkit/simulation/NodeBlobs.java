@@ -32,8 +32,8 @@ final class NodeBlobs implements Blobs {
     }
 
     @Override
-    public CompletableFuture<BlobRef> putLasting(byte[] content) {
-        return putCheckpoint(Disk.LASTING, content);
+    public CompletableFuture<BlobRef> putDurable(byte[] content) {
+        return putCheckpoint(Disk.DURABLE, content);
     }
 
     @Override

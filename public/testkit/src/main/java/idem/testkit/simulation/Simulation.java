@@ -1,6 +1,6 @@
 package idem.testkit.simulation;
 
-import idem.engine.frames.StrandThread;
+import idem.engine.frames.ProgramThread;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
@@ -66,7 +66,7 @@ public final class Simulation {
     static Verdict run(Subject subject, Conditions conditions, long seed) {
         return CompletableFuture.supplyAsync(
                         () -> new Simulation(subject, conditions, seed).finish(),
-                        task -> new StrandThread(task, "schedule").start())
+                        task -> new ProgramThread(task, "schedule").start())
                 .join();
     }
 

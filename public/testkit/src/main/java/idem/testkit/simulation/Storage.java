@@ -26,7 +26,7 @@ final class Storage {
 
     private final Cluster cluster;
     private final Map<String, Set<Integer>> everSyncedOn = new HashMap<>();
-    private final Set<Disk.Copy> lasting = new LinkedHashSet<>();
+    private final Set<Disk.Copy> durable = new LinkedHashSet<>();
     private final Map<Disk.Copy, Set<Integer>> droppedFrom = new HashMap<>();
     private boolean checkpointMissed;
     private boolean programDestroyed;
@@ -49,7 +49,7 @@ final class Storage {
 
     /** Stores a blob at once, as a client has before it submits a run. */
     BlobRef preload(String sha256, byte[] content) {
-        var copy = new Disk.Copy(sha256, Disk.LASTING);
+        var copy = new Disk.Copy(sha256, Disk.DURABLE);
         List<Disk> disks =
                 cluster.dice.shuffled(disks().toList()).stream().limit(COPIES).toList();
         for (Disk disk : disks) {
@@ -64,8 +64,8 @@ final class Storage {
         if (!disk.sync(copy, content)) {
             return false;
         }
-        if (copy.epoch() == Disk.LASTING) {
-            lasting.add(copy);
+        if (copy.epoch() == Disk.DURABLE) {
+            durable.add(copy);
         }
         everSyncedOn.computeIfAbsent(copy.sha256(), _ -> new HashSet<>()).add(disk.id);
         return true;
@@ -107,13 +107,13 @@ final class Storage {
         return checkpointMissed;
     }
 
-    /** Says whether every lasting blob would survive the loss of {@code disk}, which is what the cluster tolerates. */
+    /** Says whether every durable blob would survive the loss of {@code disk}, which is what the cluster tolerates. */
     boolean canSpare(Disk disk) {
-        return lasting.stream().allMatch(copy -> !disk.has(copy) || holders(copy) > 1);
+        return durable.stream().allMatch(copy -> !disk.has(copy) || holders(copy) > 1);
     }
 
     void destroyCheckpoints() {
-        disks().forEach(disk -> disk.delete(copy -> copy.epoch() != Disk.LASTING));
+        disks().forEach(disk -> disk.delete(copy -> copy.epoch() != Disk.DURABLE));
     }
 
     /** Destroys every copy of everything but the results. */
@@ -131,9 +131,9 @@ final class Storage {
         return programDestroyed;
     }
 
-    /** Copies each lasting blob that is short of copies to one more disk, and goes on doing so. */
+    /** Copies each durable blob that is short of copies to one more disk, and goes on doing so. */
     void repair() {
-        for (Disk.Copy copy : lasting) {
+        for (Disk.Copy copy : durable) {
             if (holders(copy) < Math.min(COPIES, cluster.machines.size())) {
                 Machine from = cluster.dice.pick(cluster.machines);
                 Machine to = cluster.dice.pick(cluster.machines);

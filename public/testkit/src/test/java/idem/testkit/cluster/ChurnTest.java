@@ -112,9 +112,9 @@ class ChurnTest {
             }
         }
         List<Server> voters = scene.voters();
-        for (BlobRef blob : world.history.ledger().lastingBlobs()) {
+        for (BlobRef blob : world.history.ledger().durableBlobs()) {
             long holders = voters.stream()
-                    .filter(voter -> world.servers.contains(voter) && voter.disk.hasLasting(blob.sha256()))
+                    .filter(voter -> world.servers.contains(voter) && voter.disk.hasDurable(blob.sha256()))
                     .count();
             assertThat(holders)
                     .as("of %d voters, after %s", voters.size(), story)

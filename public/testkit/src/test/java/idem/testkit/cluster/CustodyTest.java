@@ -7,8 +7,8 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.store.RetentionClass;
 import idem.cluster.store.Sha256;
-import idem.cluster.store.Shelf;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -65,8 +65,8 @@ class CustodyTest {
         Set<Server> robbed = new HashSet<>();
         Consumer<World> takeTheFirstThreeCopies = world -> {
             for (Server server : world.servers) {
-                if (robbed.size() < 3 && server.disk.hasLasting(sha256) && robbed.add(server)) {
-                    server.disk.blobs.remove(new ModelDisk.Copy(sha256, new Shelf.Lasting()));
+                if (robbed.size() < 3 && server.disk.hasDurable(sha256) && robbed.add(server)) {
+                    server.disk.blobs.remove(new ModelDisk.Copy(sha256, new RetentionClass.Durable()));
                 }
             }
         };
@@ -153,7 +153,7 @@ class CustodyTest {
                 liveAtFirst,
                 afterEachStep.andThen(world -> world.history
                         .ledger()
-                        .lastingBlobs()
+                        .durableBlobs()
                         .forEach(blob -> copies.computeIfAbsent(blob.sha256(), world::copiesOf))));
         return Collections.min(copies.values());
     }

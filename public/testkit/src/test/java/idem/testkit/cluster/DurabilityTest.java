@@ -11,8 +11,8 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.store.RetentionClass;
 import idem.cluster.store.Sha256;
-import idem.cluster.store.Shelf;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -91,7 +91,7 @@ class DurabilityTest {
                         .allMatch(blob -> world.copiesOf(blob.sha256()) == 5
                                 && blob.holders().size() == 5
                                 && scene.voters().stream()
-                                                .filter(voter -> voter.disk.hasLasting(blob.sha256()))
+                                                .filter(voter -> voter.disk.hasDurable(blob.sha256()))
                                                 .count()
                                         == 4));
         assertThat(world.coverage.of("trims")).isPositive();
@@ -167,7 +167,7 @@ class DurabilityTest {
                         simulation.world.history.run().orElseThrow().results().get(checked);
                 assertThat(simulation.world.servers)
                         .filteredOn(
-                                server -> server.disk.hasLasting(result.blob().sha256()))
+                                server -> server.disk.hasDurable(result.blob().sha256()))
                         .hasSize(5)
                         .allMatch(server -> isConfirmedOn(server.disk, result));
             }
@@ -240,19 +240,19 @@ class DurabilityTest {
     }
 
     private static List<BlobRef> blobs(Scene scene) {
-        return scene.world.history.ledger().lastingBlobs();
+        return scene.world.history.ledger().durableBlobs();
     }
 
     private static Stream<Server> fullestFirst(Scene scene, List<Server> servers) {
         List<BlobRef> blobs = blobs(scene);
         return servers.stream()
                 .sorted(Comparator.comparingLong(server -> -blobs.stream()
-                        .filter(blob -> server.disk.hasLasting(blob.sha256()))
+                        .filter(blob -> server.disk.hasDurable(blob.sha256()))
                         .count()));
     }
 
     private static void erase(List<Server> servers, String sha256) {
-        servers.forEach(server -> server.disk.blobs.remove(new ModelDisk.Copy(sha256, new Shelf.Lasting())));
+        servers.forEach(server -> server.disk.blobs.remove(new ModelDisk.Copy(sha256, new RetentionClass.Durable())));
     }
 
     private static void destroy(World world, Server server) {

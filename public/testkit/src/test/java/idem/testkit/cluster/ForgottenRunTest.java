@@ -7,8 +7,8 @@ import idem.cluster.transport.RunTag;
 import idem.cluster.transport.Service;
 import idem.engine.ports.BlobRef;
 import idem.engine.protocol.Report;
-import idem.engine.protocol.Withholding;
-import idem.engine.run.Course;
+import idem.engine.protocol.WithheldResults;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ class ForgottenRunTest {
     void theResultsOfAnotherRunWithTheSameNumberAreNotSaved() {
         var scene = new Scene(Periods.on(2, 40), 6, 1);
         var foreign = List.of(new SavedResult("foreign", new BlobRef("ab", 1, List.of(0, 1))));
-        for (int incarnation = Course.FIRST_INCARNATION; incarnation < 10; incarnation++) {
+        for (int incarnation = ExecutionState.FIRST_INCARNATION; incarnation < 10; incarnation++) {
             scene.spares()
                     .getFirst()
                     .node
@@ -29,7 +29,7 @@ class ForgottenRunTest {
                             scene.world.leader().address,
                             Service.COORDINATOR,
                             new Label(RunTag.of(1, "a forgotten run", 0), 5, 0),
-                            new Report.Published(0, incarnation, foreign, List.of(), Map.of(), Withholding.NONE)
+                            new Report.Published(0, incarnation, foreign, List.of(), Map.of(), WithheldResults.NONE)
                                     .toPacket());
         }
         scene.finish();

@@ -6,8 +6,8 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.testkit.simulation.Dice;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ final class GroupFaults {
                 entry.seating.seats().size() == 1 || entry.seating.outgoing().size() == 1;
         if (harsh) {
             everVoted.clear();
-            note(new Seating(entry.seating.established(), List.of()));
+            note(new VoterConfiguration(entry.seating.established(), List.of()));
         }
         note(entry.seating);
         if (entry.change instanceof Entry.Remove(int disk)) {
@@ -98,8 +98,8 @@ final class GroupFaults {
         }
     }
 
-    private void note(Seating seating) {
-        everVoted.add(seating.seats().stream().map(Seat::address).toList());
+    private void note(VoterConfiguration seating) {
+        everVoted.add(seating.seats().stream().map(VoterId::address).toList());
     }
 
     private void awaitNext() {

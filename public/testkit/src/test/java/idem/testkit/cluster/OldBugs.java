@@ -57,7 +57,7 @@ public final class OldBugs {
             Server drained = scene.followers().getFirst();
             List<String> blobs = scene.simulation.client.results.stream()
                     .map(result -> result.blob().sha256())
-                    .filter(drained.disk::hasLasting)
+                    .filter(drained.disk::hasDurable)
                     .toList();
             Server robbed = scene.followers().getLast();
             robbed.delayNs = seconds(0.1);
@@ -81,7 +81,7 @@ public final class OldBugs {
                     10,
                     () -> scene.simulation.client.results.stream()
                             .map(result -> result.blob().sha256())
-                            .allMatch(blob -> !fullest.disk.hasLasting(blob) || scene.world.copiesOf(blob) == 5));
+                            .allMatch(blob -> !fullest.disk.hasDurable(blob) || scene.world.copiesOf(blob) == 5));
         });
     }
 

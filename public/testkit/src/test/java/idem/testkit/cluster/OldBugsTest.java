@@ -22,12 +22,12 @@ class OldBugsTest {
 
     @Test
     void aBusyLeaderThatStaysWhenItsFollowersRestart() throws Exception {
-        assertFound("PROGRESS", Patch.emptied(CLUSTER + "consensus/Mandate", "resign"), noSenderDies());
+        assertFound("PROGRESS", Patch.emptied(CLUSTER + "consensus/CheckQuorum", "resign"), noSenderDies());
     }
 
     @Test
     void aLeaderThatWaitsForEverForANewSeat() throws Exception {
-        assertFound("PROGRESS", Patch.emptied(CLUSTER + "leader/SeatKeeper", "abandonDeadOffer"));
+        assertFound("PROGRESS", Patch.emptied(CLUSTER + "leader/VoterReconfigurer", "abandonDeadOffer"));
     }
 
     @Test
@@ -43,7 +43,7 @@ class OldBugsTest {
         assertShown(
                 "leadersThatAreCutOffFromTheOtherNodes",
                 "P2: a read showed",
-                Patch.result(CLUSTER + "leader/Reads", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
+                Patch.result(CLUSTER + "leader/ReadBatcher", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
     }
 
     @Test
@@ -84,7 +84,9 @@ class OldBugsTest {
     @Test
     void aSpareThatIsOfferedSeatAfterSeat() throws Exception {
         assertShown(
-                "soleSpareThatKeepsDying", "leaders their terms", always(CLUSTER + "leader/SeatKeeper", "hasWaited"));
+                "soleSpareThatKeepsDying",
+                "leaders their terms",
+                always(CLUSTER + "leader/VoterReconfigurer", "hasWaited"));
     }
 
     private static Patch always(String owner, String method) {

@@ -4,14 +4,14 @@ import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
-import idem.cluster.consensus.Growth;
-import idem.cluster.consensus.Lease;
-import idem.cluster.consensus.Memo;
+import idem.cluster.consensus.CachedHardState;
+import idem.cluster.consensus.ReconfigurationMarker;
+import idem.cluster.consensus.RestartMarker;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
-import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
@@ -110,7 +110,7 @@ class OpenGroupBugsTest {
         scene.cutPower();
         stale.getFirst().disk = backups.getFirst();
         stale.getLast().disk = backups.getLast();
-        stale.forEach(server -> server.growth = Growth.NONE);
+        stale.forEach(server -> server.growth = ReconfigurationMarker.NONE);
         founders.forEach(world::boot);
         return later;
     }
@@ -124,9 +124,9 @@ class OpenGroupBugsTest {
         Server staying = scene.followers().getFirst();
         Server outgoing = scene.followers().getLast();
         var _ = scene.simulation.client.ask(new Request.Remove(outgoing.address), Reply.Done.class);
-        stepUntil(world, () -> hasLogged(leader, Seating::isChanging));
+        stepUntil(world, () -> hasLogged(leader, VoterConfiguration::isChanging));
         world.cut(List.of(leader), List.of(staying), seconds(10));
-        stepUntil(world, () -> hasLogged(outgoing, Seating::isChanging));
+        stepUntil(world, () -> hasLogged(outgoing, VoterConfiguration::isChanging));
 
         world.kill(leader, false);
         // By then all that the leader sent has landed, and no election has begun.
@@ -149,7 +149,7 @@ class OpenGroupBugsTest {
         world.boot(incoming);
         stepUntil(world, () -> hasLogged(incoming, _ -> true));
         world.cut(leader, List.of(untold), seconds(10));
-        stepUntil(world, () -> hasLogged(told, Seating::isChanging));
+        stepUntil(world, () -> hasLogged(told, VoterConfiguration::isChanging));
         world.cut(leader, List.of(told), seconds(10));
         world.cut(List.of(told), leader, seconds(10));
         var _ = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
@@ -204,7 +204,7 @@ class OpenGroupBugsTest {
         Scene scene = idle(3);
         List<Server> followers = scene.followers();
         followers.forEach(voter -> scene.world.kill(voter, true));
-        scene.pass(Lease.LENGTH.toSeconds());
+        scene.pass(CachedHardState.LENGTH.toSeconds());
 
         scene.world.boot(followers.getFirst());
         var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
@@ -417,7 +417,7 @@ class OpenGroupBugsTest {
         world.kill(first, false);
         first.disk = world.newDisk();
         world.boot(first);
-        stepUntil(world, () -> !first.disk.mark.equals(Mark.NONE));
+        stepUntil(world, () -> !first.disk.mark.equals(CommitWatermark.NONE));
 
         scene.cutPower();
         wiped.subList(1, 3).forEach(server -> server.disk = world.newDisk());
@@ -444,7 +444,7 @@ class OpenGroupBugsTest {
         Scene scene = idle(3);
         World world = scene.world;
         Server added = world.addServer();
-        added.memo = new Memo(new Growth(List.of(added.address), new LogPosition(99, 999)));
+        added.memo = new RestartMarker(new ReconfigurationMarker(List.of(added.address), new LogPosition(99, 999)));
         world.boot(added);
         scene.await("its seat", 30, () -> scene.voters().contains(added));
         scene.pass(2);
@@ -471,7 +471,7 @@ class OpenGroupBugsTest {
         return copy;
     }
 
-    private static boolean hasLogged(Server server, Predicate<Seating> seating) {
+    private static boolean hasLogged(Server server, Predicate<VoterConfiguration> seating) {
         return server.disk.seats.values().stream()
                 .anyMatch(seat -> seat.last() != null && seating.test(seat.last().seating));
     }

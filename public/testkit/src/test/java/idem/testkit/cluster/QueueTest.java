@@ -2,13 +2,13 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
-import idem.cluster.store.Shelf;
+import idem.cluster.store.RetentionClass;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ class QueueTest {
                 .filter(run -> run.isAdmitted() && !begun.contains(run.id()))
                 .forEach(run -> begun.add(run.id())));
         for (int priority : new int[] {0, 0, 1, 0}) {
-            submit("run " + world.history.ledger().lastRun(), new Booking("", "", priority));
+            submit("run " + world.history.ledger().lastRun(), new RunOptions("", "", priority));
         }
         var _ = scene.simulation.client.ask(new Request.Cancel(3), Reply.Done.class);
         scene.pass(1.5);
@@ -62,7 +62,7 @@ class QueueTest {
                 causes.add(reassign.cause());
             }
         });
-        submit("second", Booking.NONE);
+        submit("second", RunOptions.NONE);
         scene.await("its checkpoint", 60, () -> run(2).state().committedEpoch() > 0);
 
         fillUntilQueued(stopped);
@@ -80,7 +80,7 @@ class QueueTest {
     @Test
     void aQueuedRunThatIsCancelledLeavesNoCheckpoints() {
         begin(300);
-        submit("second", Booking.NONE);
+        submit("second", RunOptions.NONE);
         scene.await("its checkpoint", 60, () -> run(2).state().committedEpoch() > 0);
         fillUntilQueued(2);
         scene.pass(1);
@@ -97,7 +97,7 @@ class QueueTest {
     void aRunDoesNotFailOfWhatAnotherTakesWhileANodeIsAway(boolean nodeReturns) {
         begin(300);
         world.heapPercentPerRun = 50;
-        submit("second", Booking.NONE);
+        submit("second", RunOptions.NONE);
         scene.await("its checkpoint", 60, () -> run(2).state().committedEpoch() > 0);
         Server away = scene.followers().getFirst();
         world.kill(away, false);
@@ -120,7 +120,7 @@ class QueueTest {
     void aRunThatKeepsFillingHeapsBesideOneThatHoldsNothingFails() {
         begin(600);
         world.heapPercentPerRun = 0;
-        submit("greedy", Booking.NONE);
+        submit("greedy", RunOptions.NONE);
         while (run(2).isRunning()) {
             scene.pass(0.5);
             world.servers.forEach(server -> server.node.runOutOfMemory(2));
@@ -134,7 +134,7 @@ class QueueTest {
     @Test
     void aKeyMakesOneRunThoughItsLeaderDiesBeforeItCanAnswer() {
         begin(150);
-        var booking = new Booking("", "tonight", 0);
+        var booking = new RunOptions("", "tonight", 0);
         Server leader = world.leader();
         world.history.observe(entry -> {
             if (entry.change instanceof Entry.Submit submit && submit.identity().equals("first try")) {
@@ -172,11 +172,11 @@ class QueueTest {
     private long checkpointsOf(long run) {
         return world.servers.stream()
                 .flatMap(server -> server.disk.blobs.keySet().stream())
-                .filter(copy -> copy.shelf() instanceof Shelf.Checkpoint checkpoint && checkpoint.run() == run)
+                .filter(copy -> copy.shelf() instanceof RetentionClass.Checkpoint checkpoint && checkpoint.run() == run)
                 .count();
     }
 
-    private void submit(String identity, Booking booking) {
+    private void submit(String identity, RunOptions booking) {
         List<Long> numbers = new ArrayList<>();
         scene.simulation.client.submit(identity, identity, booking, numbers::add);
         scene.await("the submission", 30, () -> !numbers.isEmpty());

@@ -42,7 +42,7 @@ class DiskUseTest {
             int open = script.state().course().epoch();
             script.runUntil(() -> cluster.machines.stream()
                     .flatMap(machine -> machine.disk.contents().keySet().stream())
-                    .anyMatch(copy -> copy.epoch() >= open && copy.epoch() != Disk.LASTING));
+                    .anyMatch(copy -> copy.epoch() >= open && copy.epoch() != Disk.DURABLE));
             Machine victim = cluster.machines.get(fault % MACHINES);
             Node node = victim.node;
             boolean runsAShard =
@@ -80,7 +80,7 @@ class DiskUseTest {
     private long checkpointBytes() {
         return script.cluster.machines.stream()
                 .flatMap(machine -> machine.disk.contents().entrySet().stream())
-                .filter(copy -> copy.getKey().epoch() != Disk.LASTING)
+                .filter(copy -> copy.getKey().epoch() != Disk.DURABLE)
                 .mapToLong(copy -> copy.getValue().length)
                 .sum();
     }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.examples.stencil.Stencil;
 import java.util.Objects;
@@ -28,7 +28,7 @@ class GatheringTest {
         return owners(script.state().course());
     }
 
-    static long owners(Course course) {
+    static long owners(ExecutionState course) {
         return course.shards().stream()
                 .map(shard -> shard.owner().node())
                 .distinct()

@@ -9,7 +9,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
-import idem.engine.run.Holdup;
+import idem.engine.run.BlockedReason;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class LongCallTest {
             .withoutCheckpoints();
 
     private int saved = -1;
-    private Optional<Holdup> holdup = Optional.empty();
+    private Optional<BlockedReason> holdup = Optional.empty();
 
     @Test
     void resultsAreSavedIfItHasHadNothingFromTheLostShard() {
@@ -40,7 +40,7 @@ class LongCallTest {
         killDuringTheCall("caller");
 
         assertThat(saved).as(SAVED).isZero();
-        assertThat(holdup).map(Holdup::lack).contains(Holdup.Lack.AGREEMENT);
+        assertThat(holdup).map(BlockedReason::lack).contains(BlockedReason.Lack.AGREEMENT);
     }
 
     @Test

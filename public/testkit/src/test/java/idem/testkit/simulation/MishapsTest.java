@@ -4,8 +4,8 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.frames.Strand;
-import idem.engine.frames.StrandThread;
+import idem.engine.frames.ContinuationContext;
+import idem.engine.frames.ProgramThread;
 import idem.engine.host.HostSettings;
 import idem.engine.shard.Tuning;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ class MishapsTest {
     /** At the end of the stack, the {@code finally} block that would have undone the pin can overflow too. */
     @Test
     void aPinThatAnEarlierRunLeftIsForgotten() {
-        assertPassesAfter(Strand::pin);
+        assertPassesAfter(ContinuationContext::pin);
     }
 
     /** The heap can end while frames are being saved. */
@@ -65,10 +65,10 @@ class MishapsTest {
         });
     }
 
-    private static void assertPassesAfter(Consumer<Strand> damage) {
+    private static void assertPassesAfter(Consumer<ContinuationContext> damage) {
         Verdict verdict = onOwnThread(() -> {
             var simulation = new Simulation(DESKS, LONG_SLICES, 1);
-            damage.accept(Strand.current());
+            damage.accept(ContinuationContext.current());
             return simulation.finish();
         });
         assertThat(verdict.violations()).isEmpty();
@@ -99,7 +99,7 @@ class MishapsTest {
     }
 
     private static <T> T onOwnThread(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, task -> new StrandThread(task, "schedule").start())
+        return CompletableFuture.supplyAsync(work, task -> new ProgramThread(task, "schedule").start())
                 .join();
     }
 }

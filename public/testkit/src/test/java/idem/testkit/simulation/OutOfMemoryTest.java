@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.ShardRecord;
@@ -28,12 +28,12 @@ class OutOfMemoryTest {
                     8, 40, new HostSettings(1, 8 << 20, Script.TUNING), MS / 500, MS / 50, 20 * MS, MS, SECOND, 0, 0));
 
     /** Shards that were dealt out are seldom on the same node as the next. */
-    static boolean hasNeighboursTogether(Course course) {
+    static boolean hasNeighboursTogether(ExecutionState course) {
         return course.committed() > 0
                 && 2 * neighboursTogether(course) > course.shards().size();
     }
 
-    private static long neighboursTogether(Course course) {
+    private static long neighboursTogether(ExecutionState course) {
         List<Integer> nodes =
                 course.shards().stream().map(shard -> shard.owner().node()).toList();
         return IntStream.range(1, nodes.size())
@@ -202,7 +202,7 @@ class OutOfMemoryTest {
         return course().shards().stream().map(ShardRecord::owner).toList();
     }
 
-    private Course course() {
+    private ExecutionState course() {
         return script.state().course();
     }
 }

@@ -3,7 +3,7 @@ package idem.testkit.simulation;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.run.Holdup;
+import idem.engine.run.BlockedReason;
 import idem.engine.run.Phase;
 import idem.engine.run.ShardRecord;
 import idem.examples.stencil.Stencil;
@@ -35,7 +35,7 @@ class OutageTest {
     void aCheckpointWhoseHoldersAreAwayIsWaitedFor(int seconds) {
         List<Machine> away = crashAnOwnerAndItsHolders();
         pass(seconds);
-        assertThat(holdup()).map(Holdup::lack).contains(Holdup.Lack.CHECKPOINT);
+        assertThat(holdup()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
         assertThat(holdup().orElseThrow().disks())
                 .isNotEmpty()
                 .isSubsetOf(away.stream().map(machine -> machine.disk.id).toList());
@@ -62,7 +62,7 @@ class OutageTest {
             GatheringTest.fill(script, script.state().ownerOf(0));
         }
         pass(300);
-        assertThat(holdup()).map(Holdup::lack).contains(Holdup.Lack.ROOM);
+        assertThat(holdup()).map(BlockedReason::lack).contains(BlockedReason.Lack.ROOM);
         assertThat(holdup().orElseThrow().disks()).hasSameSizeAs(away);
         script.cluster.slandered.clear();
 
@@ -104,7 +104,7 @@ class OutageTest {
                 .toList();
     }
 
-    private Optional<Holdup> holdup() {
+    private Optional<BlockedReason> holdup() {
         return Objects.requireNonNull(script.cluster.log.leader()).holdup();
     }
 

@@ -34,7 +34,7 @@ class PlantedBugsTest {
                 load(0),
                 field(INBOX, "hash", "J"),
                 new VarInsnNode(Opcodes.LSTORE, 3));
-        Patch noAudit = Patch.result("idem/engine/channels/Post", "imbalance", new LdcInsnNode(0L));
+        Patch noAudit = Patch.result("idem/engine/channels/ChannelTable", "imbalance", new LdcInsnNode(0L));
         assertCaught("firehose", "P3", " served \\d+ requests, not \\d+$", everySegmentIsNew, noAudit);
     }
 
@@ -107,7 +107,7 @@ class PlantedBugsTest {
     /** Its loop turns all the while and every epoch commits, and it gains no time by that. */
     @Test
     void aSuspendedMethodThatLosesItsWork() throws Exception {
-        Patch forgetful = Patch.argument("idem/engine/frames/Strand", "saveWord", 1, "putBack");
+        Patch forgetful = Patch.argument("idem/engine/frames/ContinuationContext", "saveWord", 1, "putBack");
         String verdict = PatchedIdem.run(List.of(forgetful), "runTheSlowestMethod");
         assertThat(verdict).matches(".*the run is stuck .* after 10 minutes");
     }
@@ -136,8 +136,8 @@ class PlantedBugsTest {
         List<Patch> probes = List.of(
                 probe("idem/engine/serving/Population", "retire", "children collected"),
                 probe("idem/engine/futures/FutureTable", "forget", "futures forgotten"),
-                probe("idem/engine/channels/Post", "forget", "channels forgotten"),
-                probe("idem/engine/channels/Dispatch", "give", "values given in answer to a pin"),
+                probe("idem/engine/channels/ChannelTable", "forget", "channels forgotten"),
+                probe("idem/engine/channels/BatchAssembler", "give", "values given in answer to a pin"),
                 probe("idem/engine/channels/Shortcut", "close", "shortcuts taken"),
                 probe(OUT_LINK, "goBack", "links rewound"),
                 Patch.call("idem/engine/checkpoint/LayerBlob", "resend", "send", "resend"));
@@ -149,7 +149,7 @@ class PlantedBugsTest {
     /** Virtual time passes when a loop looks at the clock, so one that looks more often is slower. */
     private static Patch slowerLoops(int times) {
         return Patch.prologue(
-                "idem/engine/frames/Strand",
+                "idem/engine/frames/ContinuationContext",
                 "setQuantum",
                 new VarInsnNode(Opcodes.ILOAD, 1),
                 new LdcInsnNode(times),

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.checkpoint.Layer;
 import idem.engine.host.HostSettings;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -120,12 +120,12 @@ class RareSchedulesTest {
                 faultGapNs);
     }
 
-    private static boolean isOnOneNode(Course course) {
+    private static boolean isOnOneNode(ExecutionState course) {
         return course.committed() > 0 && GatheringTest.owners(course) == 1;
     }
 
     /** Survivors are large, and come before the image of their epoch. Only batches come after it. */
-    private static boolean hasBatchesApart(Course course) {
+    private static boolean hasBatchesApart(ExecutionState course) {
         return course.shards().stream().anyMatch(shard -> {
             List<Layer> layers = shard.checkpoint().reversed();
             return layers.size() > 1
@@ -136,13 +136,14 @@ class RareSchedulesTest {
     }
 
     /** Runs the schedules, demands that each passes, and counts how often shards moved out of a {@code rare} state. */
-    private static long countMoves(Subject subject, Function<Dice, Conditions> conditions, Predicate<Course> rare) {
+    private static long countMoves(
+            Subject subject, Function<Dice, Conditions> conditions, Predicate<ExecutionState> rare) {
         return countMoves(subject, conditions, rare, 0);
     }
 
     /** Whether a fault finds that state is chance, so it goes on to further seeds until it has seen {@code enough}. */
     private static long countMoves(
-            Subject subject, Function<Dice, Conditions> conditions, Predicate<Course> rare, int enough) {
+            Subject subject, Function<Dice, Conditions> conditions, Predicate<ExecutionState> rare, int enough) {
         long moves = 0;
         for (long seed = SKIPPED; seed < SKIPPED + (moves < enough ? 3 * SCHEDULES : SCHEDULES); seed++) {
             moves += countMoves(new Simulation(subject, conditions.apply(new Dice(seed)), seed), seed, rare);
@@ -150,11 +151,11 @@ class RareSchedulesTest {
         return moves;
     }
 
-    private static long countMoves(Simulation simulation, long seed, Predicate<Course> rare) {
+    private static long countMoves(Simulation simulation, long seed, Predicate<ExecutionState> rare) {
         long moves = 0;
         ControlLog log = simulation.cluster.log;
         for (boolean running = true; running; ) {
-            Course before = log.state().course();
+            ExecutionState before = log.state().course();
             running = simulation.runUntil(() -> log.state().course().epoch() != before.epoch());
             boolean moved = running && log.state().course().committed() == before.committed();
             moves += moved && rare.test(before) ? 1 : 0;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.engine.host.Backlogs;
 import idem.engine.host.HostSettings;
+import idem.engine.host.UncommittedBudget;
 import idem.examples.common.Scramble;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class SharedNodeTest {
     private static final long LIMIT_BYTES = 8 << 20;
 
-    private final Backlogs backlogs = new Backlogs();
+    private final UncommittedBudget backlogs = new UncommittedBudget();
 
     @Test
     void runsThatCannotCommitHaveOneLimitBetweenThem() {

@@ -5,7 +5,7 @@ import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
-import idem.engine.run.Holdup;
+import idem.engine.run.BlockedReason;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class ShelterTest {
         }
 
         assertThat(peakBytes).as("bytes on the fullest node").isLessThan(heapBytes);
-        assertThat(holdup(script)).map(Holdup::lack).contains(Holdup.Lack.ROOM);
+        assertThat(holdup(script)).map(BlockedReason::lack).contains(BlockedReason.Lack.ROOM);
         script.cluster.slandered.clear();
         GatheringTest.assertFinishes(script);
     }
@@ -61,7 +61,7 @@ class ShelterTest {
                 .forEach(machine -> script.cluster.slandered.add(machine.node));
     }
 
-    private static Optional<Holdup> holdup(Script script) {
+    private static Optional<BlockedReason> holdup(Script script) {
         return Objects.requireNonNull(script.cluster.log.leader()).holdup();
     }
 

@@ -1,9 +1,9 @@
 package idem.cluster.client;
 
-import idem.cluster.ledger.Booking;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -66,16 +66,16 @@ public final class ClusterClient implements AutoCloseable {
 
     private final Transport transport;
     private final Calls calls;
-    private final LeaderLine line;
+    private final LeaderClient line;
     private final BlobClient blobs;
     private final Duration patience;
-    private final Map<Long, Layout> layouts = new ConcurrentHashMap<>();
+    private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
     private volatile boolean refusesDoubts = true;
 
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
         this.transport = Transport.client(config);
         this.calls = new Calls(transport);
-        this.line = new LeaderLine(config, calls, transport.loop(), patience);
+        this.line = new LeaderClient(config, calls, transport.loop(), patience);
         this.blobs = new BlobClient(transport, line.directory());
         this.patience = patience;
     }
@@ -133,7 +133,7 @@ public final class ClusterClient implements AutoCloseable {
                 throw new ClusterException("only " + status.live().size() + " of " + count + " nodes were live after "
                         + patience.toSeconds() + " s; see the others' logs");
             }
-            LeaderLine.pause(POLL);
+            LeaderClient.pause(POLL);
             status = status();
         }
         return status;
@@ -147,7 +147,7 @@ public final class ClusterClient implements AutoCloseable {
      * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        return submit(UUID.randomUUID(), Booking.NONE, name, program, jar, new InputHashes(inputHashes));
+        return submit(UUID.randomUUID(), RunOptions.NONE, name, program, jar, new InputHashes(inputHashes));
     }
 
     /**
@@ -157,7 +157,12 @@ public final class ClusterClient implements AutoCloseable {
      * @throws KeyTakenException if that run is of another program or input
      */
     public long submit(
-            UUID identity, Booking booking, String name, CheckedProgram program, byte[] jar, InputHashes inputHashes) {
+            UUID identity,
+            RunOptions booking,
+            String name,
+            CheckedProgram program,
+            byte[] jar,
+            InputHashes inputHashes) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
@@ -240,7 +245,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Does the same, and throws if the number has come to mean another run than the one with this identity. */
     public RunStatus await(long run, String identity, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
-        Follower follower = new Follower(identity, onResult);
+        ResultStream follower = new ResultStream(identity, onResult);
         int known = 0;
         while (true) {
             Reply.Watched news = page(run, known, WATCH_WAIT);
@@ -343,7 +348,7 @@ public final class ClusterClient implements AutoCloseable {
         if (status.phase() != Phase.RUNNING) {
             return Optional.empty();
         }
-        Layout layout = layouts.computeIfAbsent(run, _ -> Layout.inPlan(fetch(status.plan())));
+        ShardMap layout = layouts.computeIfAbsent(run, _ -> ShardMap.inPlan(fetch(status.plan())));
         int owner = status.owners().get(layout.shardOf(object));
         return cluster.nodes().stream().filter(node -> node.node() == owner).findAny();
     }
@@ -377,7 +382,7 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */
     public Map<NodeRecord, Map<String, Long>> counters(long run) {
         Map<NodeRecord, Map<String, Long>> counters = new LinkedHashMap<>();
-        Canvass.ask(calls, status().live(), new Request.Counters(run), Reply.Counters.class, REFRESH)
+        ScatterGather.ask(calls, status().live(), new Request.Counters(run), Reply.Counters.class, REFRESH)
                 .forEach((node, reply) -> counters.put(node, reply.counters()));
         return counters;
     }
@@ -457,7 +462,7 @@ public final class ClusterClient implements AutoCloseable {
             throw new ClusterException(
                     "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining");
         }
-        LeaderLine.pause(Timeouts.RETRY.multipliedBy(attempt));
+        LeaderClient.pause(Timeouts.RETRY.multipliedBy(attempt));
         status();
         uploads.startAgain(lacking);
     }

@@ -36,7 +36,8 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
         var request = new Request.Inspect(running.stream().map(RunStatus::id).toList());
         List<NodeRecord> live = status.live();
         Duration patience = LEAST_PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(live.size()));
-        Map<NodeRecord, Reply.Inspected> answers = Canvass.ask(calls, live, request, Reply.Inspected.class, patience);
+        Map<NodeRecord, Reply.Inspected> answers =
+                ScatterGather.ask(calls, live, request, Reply.Inspected.class, patience);
         return new Inspection(
                 status,
                 answers,

@@ -45,7 +45,7 @@ public final class LogReader {
 
     /** Returns what is new since the last call, by the nodes' clocks, but with each author's messages in their own order. */
     public List<Item> read(List<NodeRecord> nodes) {
-        Map<NodeRecord, Reply.Log> answers = Canvass.ask(
+        Map<NodeRecord, Reply.Log> answers = ScatterGather.ask(
                 calls,
                 nodes,
                 node -> new Request.ReadLog(identity, object, cursorsByDisk.getOrDefault(node.disk(), 0L)),

@@ -2,9 +2,9 @@ package idem.cluster.client;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.RunStatus;
-import idem.engine.insight.Effort;
-import idem.engine.insight.Glance;
+import idem.engine.insight.CoreUsage;
 import idem.engine.insight.HostView;
+import idem.engine.insight.ObjectSummary;
 import java.util.Map;
 
 /**
@@ -13,16 +13,16 @@ import java.util.Map;
  * @param hosts the nodes that have shards of it and answered
  * @param objects the sum over those
  */
-public record RunInspection(RunStatus status, Map<NodeRecord, HostView> hosts, Glance objects) {
+public record RunInspection(RunStatus status, Map<NodeRecord, HostView> hosts, ObjectSummary objects) {
     public static RunInspection of(RunStatus status, Map<NodeRecord, HostView> hosts) {
         return new RunInspection(
                 status,
                 hosts,
-                Glance.sum(hosts.values().stream().map(HostView::objects).toList()));
+                ObjectSummary.sum(hosts.values().stream().map(HostView::objects).toList()));
     }
 
-    public Effort effort() {
-        return hosts.values().stream().map(HostView::effort).reduce(Effort.NONE, Effort::plus);
+    public CoreUsage effort() {
+        return hosts.values().stream().map(HostView::effort).reduce(CoreUsage.NONE, CoreUsage::plus);
     }
 
     public int cores() {

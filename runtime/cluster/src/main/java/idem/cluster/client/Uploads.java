@@ -25,7 +25,7 @@ final class Uploads {
     }
 
     synchronized void start(byte[] content) {
-        byContent.put(content, blobs.putLasting(content));
+        byContent.put(content, blobs.putDurable(content));
         holdIfDue();
     }
 
@@ -40,7 +40,7 @@ final class Uploads {
     synchronized void startAgain(List<BlobRef> lacking) {
         Set<BlobRef> again = Set.copyOf(lacking);
         byContent.replaceAll(
-                (content, upload) -> again.contains(upload.resultNow()) ? blobs.putLasting(content) : upload);
+                (content, upload) -> again.contains(upload.resultNow()) ? blobs.putDurable(content) : upload);
     }
 
     /** Keeps what has been stored from being collected, however long the rest takes. */

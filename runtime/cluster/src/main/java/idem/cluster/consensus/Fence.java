@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a seat may say to its peers. A seat that was made in this process may say anything. One that was found
- * on disk may have forgotten votes and entries, so it is silent until a survey or a {@link Lease} gives it a floor: a term and a log
+ * on disk may have forgotten votes and entries, so it is silent until a survey or a {@link CachedHardState} gives it a floor: a term and a log
  * position that are at least as high as anything it could have promised.
  */
 public final class Fence {

@@ -3,12 +3,12 @@ package idem.cluster.consensus;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.GoBetweens;
+import idem.cluster.transport.RaftRelays;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ final class PairLink {
     private final Address self;
     private final List<Address> firstVoters;
     private final Calls calls;
-    private final GoBetweens goBetweens;
+    private final RaftRelays raftRelays;
     private final Loop loop;
     private final Set<Address> beingTried = new HashSet<>();
     private List<Address> fellows = List.of();
@@ -42,22 +42,22 @@ final class PairLink {
         this.firstVoters = firstVoters;
         this.calls = calls;
         this.loop = loop;
-        goBetweens = calls.goBetweens();
+        raftRelays = calls.goBetweens();
     }
 
     /** Takes the configurations of this node's seats. A detour lasts only while one has a pair, and the link stays broken. */
-    synchronized void review(List<Seating> seatings, boolean leaderless) {
+    synchronized void review(List<VoterConfiguration> seatings, boolean leaderless) {
         List<Address> now = seatings.stream()
                 .flatMap(seating -> Stream.of(seating.seats(), seating.outgoing()))
-                .map(seats -> seats.stream().map(Seat::address).toList())
+                .map(seats -> seats.stream().map(VoterId::address).toList())
                 .filter(nodes -> nodes.size() == 2 && nodes.contains(self))
                 .flatMap(List::stream)
                 .filter(node -> !node.equals(self))
                 .toList();
-        fellows.stream().filter(fellow -> !now.contains(fellow)).forEach(goBetweens::goDirectly);
+        fellows.stream().filter(fellow -> !now.contains(fellow)).forEach(raftRelays::goDirectly);
         fellows = now;
         for (Address fellow : now) {
-            if ((leaderless || goBetweens.to(fellow).isPresent()) && beingTried.add(fellow)) {
+            if ((leaderless || raftRelays.to(fellow).isPresent()) && beingTried.add(fellow)) {
                 var _ = firstToReach(fellow, List.of(fellow))
                         .thenCompose(direct -> direct.isPresent()
                                 ? CompletableFuture.completedFuture(Optional.<Address>empty())
@@ -68,7 +68,7 @@ final class PairLink {
     }
 
     private List<Address> thirdNodes(Address fellow) {
-        return Stream.of(goBetweens.to(fellow).stream(), goBetweens.candidates().stream(), firstVoters.stream())
+        return Stream.of(raftRelays.to(fellow).stream(), raftRelays.candidates().stream(), firstVoters.stream())
                 .flatMap(nodes -> nodes)
                 .filter(node -> !node.equals(self) && !node.equals(fellow))
                 .distinct()
@@ -95,12 +95,12 @@ final class PairLink {
 
     private synchronized void found(Address fellow, Optional<Address> goBetween) {
         if (goBetween.isEmpty() || !fellows.contains(fellow)) {
-            goBetweens.goDirectly(fellow);
+            raftRelays.goDirectly(fellow);
         } else {
-            if (goBetweens.to(fellow).isEmpty()) {
+            if (raftRelays.to(fellow).isEmpty()) {
                 LOG.info("{}: the other voter, {}, answers only through {}", self, fellow, goBetween.get());
             }
-            goBetweens.use(goBetween.get(), fellow);
+            raftRelays.use(goBetween.get(), fellow);
         }
         loop.after(GAP, () -> rested(fellow));
     }

@@ -1,12 +1,12 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.SeatReport;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
 import idem.cluster.time.Timeouts;
 import java.io.IOException;
 import java.util.HashSet;
@@ -17,11 +17,11 @@ import java.util.function.BiPredicate;
 
 /** Asks the other seats what they hold, to find whether a majority agree with this one. */
 public final class Quorum {
-    private final Seating seating;
-    private final Set<Seat> agreed = new HashSet<>();
+    private final VoterConfiguration seating;
+    private final Set<VoterId> agreed = new HashSet<>();
     private final CompletableFuture<Void> reached = new CompletableFuture<>();
 
-    private Quorum(Seating seating) {
+    private Quorum(VoterConfiguration seating) {
         this.seating = seating;
     }
 
@@ -51,7 +51,7 @@ public final class Quorum {
     }
 
     /** Completes if a majority of some seats are up, and would follow the leader of {@code term}. */
-    public static CompletableFuture<?> backs(Replica leader, long term, Seating seating, Calls calls) {
+    public static CompletableFuture<?> backs(Replica leader, long term, VoterConfiguration seating, Calls calls) {
         return leader.leadingTerm() == term
                 ? ask(leader.seat(), seating, calls, (report, _) -> report.term() <= term)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
@@ -59,7 +59,7 @@ public final class Quorum {
 
     /** Completes if a majority would elect a seat just now. */
     static CompletableFuture<?> wouldElect(Replica candidate, Calls calls) {
-        SeatReport own = candidate.report();
+        VoterReport own = candidate.report();
         return ask(
                 candidate.seat(),
                 own.seating(),
@@ -68,14 +68,14 @@ public final class Quorum {
     }
 
     private static CompletableFuture<?> ask(
-            Seat own, Seating seating, Calls calls, BiPredicate<SeatReport, Mark> agrees) {
+            VoterId own, VoterConfiguration seating, Calls calls, BiPredicate<VoterReport, CommitWatermark> agrees) {
         Quorum quorum = new Quorum(seating);
         quorum.count(own);
         CompletableFuture<?>[] answers = seating.all().stream()
                 .filter(seat -> !seat.equals(own))
                 .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), own), Timeouts.ANSWER)
                         .thenAccept(reply -> {
-                            if (reply instanceof Reply.Surveyed(SeatReport report, Mark mark)
+                            if (reply instanceof Reply.Surveyed(VoterReport report, CommitWatermark mark)
                                     && report != null
                                     && report.current()
                                     && agrees.test(report, mark)) {
@@ -89,14 +89,14 @@ public final class Quorum {
         return quorum.reached;
     }
 
-    private synchronized void count(Seat seat) {
+    private synchronized void count(VoterId seat) {
         agreed.add(seat);
         if (hasMajorityOf(seating.seats()) && (!seating.isChanging() || hasMajorityOf(seating.outgoing()))) {
             reached.complete(null);
         }
     }
 
-    private boolean hasMajorityOf(List<Seat> seats) {
+    private boolean hasMajorityOf(List<VoterId> seats) {
         return seats.stream().filter(agreed::contains).count() > seats.size() / 2;
     }
 }

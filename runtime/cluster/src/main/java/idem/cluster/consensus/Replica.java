@@ -5,9 +5,9 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.SeatReport;
-import idem.cluster.protocol.Seating;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Replica extends AutoCloseable {
 
-    Seat seat();
+    VoterId seat();
 
     Fence fence();
 
@@ -42,18 +42,18 @@ public interface Replica extends AutoCloseable {
     CompletableFuture<?> propose(long term, Entry entry);
 
     /** Returns the latest configuration in this seat's log. */
-    Seating seating();
+    VoterConfiguration seating();
 
     /** Returns the configuration if it has been committed and applied, and no change is under way. */
-    Optional<Seating> committedSeating();
+    Optional<VoterConfiguration> committedSeating();
 
     /** Changes who votes, once any new seat is up to date. This seat must stay. */
-    CompletableFuture<?> reseat(long term, List<Seat> seats);
+    CompletableFuture<?> reseat(long term, List<VoterId> seats);
 
     /** With no heir, it only steps down. */
-    CompletableFuture<?> handOver(@Nullable Seat heir);
+    CompletableFuture<?> handOver(@Nullable VoterId heir);
 
-    SeatReport report();
+    VoterReport report();
 
     /** Returns the draws of the leaders in its whole log, committed or not, or none if it can't tell. It may block. */
     Set<Long> draws();
@@ -62,7 +62,7 @@ public interface Replica extends AutoCloseable {
     Optional<Leader> followed();
 
     /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
-    List<Seat> neglected();
+    List<VoterId> neglected();
 
     /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);
@@ -78,7 +78,7 @@ public interface Replica extends AutoCloseable {
     Optional<Throwable> diskFailure();
 
     /** It may be called once the server has stopped. */
-    Promises promises();
+    HardState promises();
 
     /** Answers a peer's call, and blocks until then. */
     byte[] deliver(Request.Raft call) throws IOException;
@@ -89,13 +89,13 @@ public interface Replica extends AutoCloseable {
      *
      * @param whole if not, it stops short of the latest configuration
      */
-    void relay(Seat to, LogPosition theirs, boolean whole) throws IOException;
+    void relay(VoterId to, LogPosition theirs, boolean whole) throws IOException;
 
     /**
      * Logs, in a new term and with no leader, that another seat has taken the place of the second of a pair. This one is in
      * every majority before and after, so the change needs no step between. It fails unless the log ends at {@code end}.
      */
-    void pairWith(Seat other, LogPosition end, long term) throws IOException;
+    void pairWith(VoterId other, LogPosition end, long term) throws IOException;
 
     /** Stands for election now, if it still follows that leader, instead of waiting for a timeout. It may block. */
     void succeed(Leader failed) throws IOException;

@@ -66,7 +66,7 @@ final class CutDetector {
     /** For each node that has been late with an answer, so that one slow machine does not delay every verdict. */
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
 
-    private final RollCall rollCall = new RollCall();
+    private final BaselineProbes baselineProbes = new BaselineProbes();
     private final Set<Integer> answered = new LinkedHashSet<>();
     private final Map<Integer, NodeRecord> members = new HashMap<>();
     private List<NodeRecord> records = List.of();
@@ -87,7 +87,7 @@ final class CutDetector {
         tick();
     }
 
-    void hear(Signal.Accusation accusation) {
+    void hear(HealthMessage.Accusation accusation) {
         refresh();
         if (!isLive(accusation.judge())) {
             return;
@@ -103,25 +103,25 @@ final class CutDetector {
                     open.refusals.add(accusation.judge());
                 }
 
-                rollCall.strikeOff(node, false, nowMs);
+                baselineProbes.strikeOff(node, false, nowMs);
             }
         }
     }
 
-    void hear(Signal.Appeal appeal) {
+    void hear(HealthMessage.Appeal appeal) {
         NodeRecord node = members.get(appeal.node());
         if (node != null && !node.isLive()) {
             challenge(node, loop.nanoTime());
         }
     }
 
-    void hear(Signal.Answer answer) {
+    void hear(HealthMessage.Answer answer) {
         Case ended = cases.remove(answer.node());
         if (ended != null) {
-            rollCall.heard(nowMs - ended.sinceMs);
+            baselineProbes.heard(nowMs - ended.sinceMs);
         }
         answered.add(answer.node());
-        rollCall.strikeOff(answer.node(), true, nowMs);
+        baselineProbes.strikeOff(answer.node(), true, nowMs);
         long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
         windows.computeIfAbsent(answer.node(), _ -> new AdaptiveTimeout(LEAST_WINDOW_MS, loop))
                 .observe(delayMs);
@@ -142,7 +142,8 @@ final class CutDetector {
 
         // A roll call also finds the nodes that failed along with all their judges, and so have no accuser.
         boolean anyAccused = cases.values().stream().anyMatch(open -> open.weight() > 0);
-        rollCall.begin(
+        baselineProbes
+                .begin(
                         live,
                         node -> !cases.containsKey(node.node()),
                         anyAccused ? LEAST_WINDOW_MS : QUIET_GAP_MS,
@@ -150,7 +151,7 @@ final class CutDetector {
                 .forEach(this::open);
         long firstMs =
                 cases.values().stream().mapToLong(open -> open.sinceMs).min().orElse(0);
-        crowdDueMs = Math.max(crowdDueMs, firstMs + MARGIN * RollCall.crowdDelayMs(cases.size(), live.size()));
+        crowdDueMs = Math.max(crowdDueMs, firstMs + MARGIN * BaselineProbes.crowdDelayMs(cases.size(), live.size()));
         for (Case open : cases.values()) {
             if (nowMs >= open.nextChallengeMs) {
                 open.nextChallengeMs = 2 * nowMs - open.sinceMs;
@@ -210,8 +211,8 @@ final class CutDetector {
         // The judges' probes have gone unanswered for a part of that time already.
         long probedMs = open.weight() > 0 ? FailureDetector.LEAST_TIMEOUT_MS : 0;
         long windowMs = Math.max(
-                MARGIN * rollCall.usualDelayMs(nowMs) - probedMs, own == null ? LEAST_WINDOW_MS : own.millis());
-        windowMs = Math.max(windowMs, rollCall.patienceBeyondRoundsMs(nowMs));
+                MARGIN * baselineProbes.usualDelayMs(nowMs) - probedMs, own == null ? LEAST_WINDOW_MS : own.millis());
+        windowMs = Math.max(windowMs, baselineProbes.patienceBeyondRoundsMs(nowMs));
         long allowanceMs = transport.roundTrips().allowance(open.node.address()).toMillis();
         return nowMs - Math.max(open.sinceMs + windowMs + allowanceMs + graceMs, crowdDueMs);
     }
@@ -226,7 +227,7 @@ final class CutDetector {
         Case open = new Case(node);
         open.sinceMs = nowMs;
         open.sinceNs = loop.nanoTime();
-        open.nextChallengeMs = nowMs + Math.max(LEAST_WINDOW_MS / 2, 2 * rollCall.usualDelayMs(nowMs));
+        open.nextChallengeMs = nowMs + Math.max(LEAST_WINDOW_MS / 2, 2 * baselineProbes.usualDelayMs(nowMs));
         cases.put(node.node(), open);
         answered.remove(node.node());
         challenge(node, open.sinceNs);
@@ -238,7 +239,7 @@ final class CutDetector {
         transport.sendEveryWay(
                 node.address(),
                 Service.HEALTH,
-                new Signal.Challenge(node.node(), sinceNs).encode(),
+                new HealthMessage.Challenge(node.node(), sinceNs).encode(),
                 open != null && open.weight() > 0);
     }
 

@@ -77,14 +77,14 @@ final class FailureDetector {
     private final Map<Address, Long> secondedMs = new HashMap<>();
 
     private Map<Address, Watch> watches = Map.of();
-    private Duties duties;
+    private ProbeAssignment duties;
     private long nowMs;
     private long tickedNs;
     private long bytesFromAll;
     private long heardAnyoneMs;
     private long contentMs;
 
-    FailureDetector(Transport transport, Duties first, LongSupplier comingPauseMs, Health.Listener listener) {
+    FailureDetector(Transport transport, ProbeAssignment first, LongSupplier comingPauseMs, Health.Listener listener) {
         this.transport = transport;
         this.comingPauseMs = comingPauseMs;
         this.listener = listener;
@@ -96,7 +96,7 @@ final class FailureDetector {
         loop.every(this::tickLength, this::tick);
     }
 
-    void follow(Duties next) {
+    void follow(ProbeAssignment next) {
         boolean newLeader = !next.leader().equals(duties.leader());
         Map<Address, Watch> kept = new LinkedHashMap<>();
         for (NodeRecord node : next.subjects()) {
@@ -155,7 +155,7 @@ final class FailureDetector {
         Address leader = duties.leader().address();
         if (!leader.equals(duties.self().address())) {
             transport.sendEveryWay(
-                    leader, Service.HEALTH, new Signal.Accusation(self, List.of(self), List.of()).encode());
+                    leader, Service.HEALTH, new HealthMessage.Accusation(self, List.of(self), List.of()).encode());
         }
     }
 
@@ -209,7 +209,7 @@ final class FailureDetector {
         long pauseMs = comingPauseMs.getAsLong();
         if (pauseMs > 0) {
             Address self = duties.self().address();
-            byte[] notice = new Signal.Notice(pauseMs).encode();
+            byte[] notice = new HealthMessage.Notice(pauseMs).encode();
             List<Address> fellowVoters = duties.voters().contains(self) ? duties.voters() : List.of();
             Stream.concat(transport.grid().judgesOf(self).stream(), fellowVoters.stream())
                     .filter(judge -> !judge.equals(self))
@@ -253,11 +253,11 @@ final class FailureDetector {
         Address leader = duties.leader().address();
         List<Integer> silent = nodesThatAre(watch -> watch.accused);
         if (!duties.self().isLive()) {
-            transport.sendEveryWay(leader, Service.HEALTH, new Signal.Appeal(self).encode());
+            transport.sendEveryWay(leader, Service.HEALTH, new HealthMessage.Appeal(self).encode());
         } else if (!silent.isEmpty()) {
             List<Integer> refused = nodesThatAre(watch -> watch.refused);
             var accusation =
-                    new Signal.Accusation(self, refused.isEmpty() && isDeaf() ? List.of(self) : silent, refused);
+                    new HealthMessage.Accusation(self, refused.isEmpty() && isDeaf() ? List.of(self) : silent, refused);
             transport.sendEveryWay(leader, Service.HEALTH, accusation.encode());
         }
         moveAgainstLeader();
@@ -265,7 +265,7 @@ final class FailureDetector {
 
     private void moveAgainstLeader() {
         if (missesLeader()) {
-            byte[] motion = new Signal.LeaderSilent(duties.leader().term()).encode();
+            byte[] motion = new HealthMessage.LeaderSilent(duties.leader().term()).encode();
             duties.voters().stream()
                     .filter(voter -> !voter.equals(duties.leader().address()))
                     .forEach(voter -> transport.send(voter, Service.HEALTH, Label.NONE, motion));
@@ -315,6 +315,6 @@ final class FailureDetector {
     }
 
     private void probe(Address peer) {
-        transport.send(peer, Service.HEALTH, Label.NONE, new Signal.Probe().encode());
+        transport.send(peer, Service.HEALTH, Label.NONE, new HealthMessage.Probe().encode());
     }
 }

@@ -55,12 +55,12 @@ public final class Health implements LinkListener {
         loop = transport.loop();
         transport.addListener(this);
         transport.onMessage(Service.HEALTH, (from, _, body) -> {
-            Signal signal = Signal.CODEC.decode(body);
+            HealthMessage signal = HealthMessage.CODEC.decode(body);
             loop.execute(() -> hear(Objects.requireNonNull(from.address()), signal));
         });
     }
 
-    public void follow(Duties duties) {
+    public void follow(ProbeAssignment duties) {
         loop.execute(() -> {
             self = duties.self().node();
             if (detector == null) {
@@ -103,27 +103,27 @@ public final class Health implements LinkListener {
         loop.execute(() -> asJudge(judge -> judge.refused(peer)));
     }
 
-    private void hear(Address from, Signal signal) {
+    private void hear(Address from, HealthMessage signal) {
         switch (signal) {
-            case Signal.Probe _ -> {
-                transport.send(from, Service.HEALTH, Label.NONE, new Signal.Echo().encode());
+            case HealthMessage.Probe _ -> {
+                transport.send(from, Service.HEALTH, Label.NONE, new HealthMessage.Echo().encode());
                 asJudge(judge -> judge.probedBy(from));
             }
-            case Signal.Echo _ -> {}
-            case Signal.Notice(long pauseMs) -> asJudge(judge -> judge.noticeFrom(from, pauseMs));
-            case Signal.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
-            case Signal.Challenge(int node, long sinceNs) -> {
+            case HealthMessage.Echo _ -> {}
+            case HealthMessage.Notice(long pauseMs) -> asJudge(judge -> judge.noticeFrom(from, pauseMs));
+            case HealthMessage.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
+            case HealthMessage.Challenge(int node, long sinceNs) -> {
                 if (node == self && !withdrawn) {
                     transport.sendEveryWay(
                             from,
                             Service.HEALTH,
-                            new Signal.Answer(node, sinceNs).encode(),
+                            new HealthMessage.Answer(node, sinceNs).encode(),
                             detector != null && detector.missesAnyone());
                 }
             }
-            case Signal.Accusation accusation -> asLeader(leader -> leader.hear(accusation));
-            case Signal.Answer answer -> asLeader(leader -> leader.hear(answer));
-            case Signal.Appeal appeal -> asLeader(leader -> leader.hear(appeal));
+            case HealthMessage.Accusation accusation -> asLeader(leader -> leader.hear(accusation));
+            case HealthMessage.Answer answer -> asLeader(leader -> leader.hear(answer));
+            case HealthMessage.Appeal appeal -> asLeader(leader -> leader.hear(appeal));
         }
     }
 

@@ -1,11 +1,11 @@
 package idem.cluster.index;
 
-import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Request;
-import idem.cluster.store.LastingFiles;
+import idem.cluster.store.DurableFiles;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.store.ResultNames;
 import idem.cluster.transport.DistinctLog;
@@ -107,9 +107,9 @@ public final class ResultIndex implements ResultNames {
                     .toList();
         }
 
-        synchronized Extent extent(Predicate<String> hasCopy) {
+        synchronized IndexProgress extent(Predicate<String> hasCopy) {
             boolean stopped = results.size() >= resultsAtStop;
-            return new Extent(
+            return new IndexProgress(
                     number,
                     results.size(),
                     Set.copyOf(outOfTurn),
@@ -147,7 +147,7 @@ public final class ResultIndex implements ResultNames {
      * Opens the index of a disk that may already hold blobs. If any of the index is lost, each of those may be a result
      * that it once named, so it goes on naming them all.
      */
-    public static ResultIndex open(Path path, LastingFiles blobs) throws IOException {
+    public static ResultIndex open(Path path, DurableFiles blobs) throws IOException {
         ResultIndex index = new ResultIndex(new RecordFile(path), blobs::mayHave);
         if (index.incomplete) {
             Set<String> found = blobs.hashes();
@@ -248,7 +248,7 @@ public final class ResultIndex implements ResultNames {
     }
 
     public IndexSummary summary() {
-        Map<String, Extent> known = new TreeMap<>();
+        Map<String, IndexProgress> known = new TreeMap<>();
         knowledge.forEach((identity, run) -> known.put(identity, run.extent(hasCopy)));
         return new IndexSummary(known, !unreadable);
     }

@@ -1,6 +1,6 @@
 package idem.cluster.leader;
 
-import idem.cluster.ledger.Ticket;
+import idem.cluster.ledger.QueueTicket;
 import idem.cluster.protocol.Load;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,17 +58,17 @@ final class AdmissionPolicy {
      * A run that has not stopped.
      *
      * @param program is the same for the variants of one model
-     * @param sinceMs how long it has been running, or queued with its present {@link Ticket#settleMs}
+     * @param sinceMs how long it has been running, or queued with its present {@link QueueTicket#settleMs}
      */
-    record Run(long id, int priority, String program, Ticket ticket, long sinceMs, Overflow overflow) {
-        Ticket.Change getting(Ticket next) {
-            return new Ticket.Change(id, ticket, next);
+    record Run(long id, int priority, String program, QueueTicket ticket, long sinceMs, Overflow overflow) {
+        QueueTicket.Change getting(QueueTicket next) {
+            return new QueueTicket.Change(id, ticket, next);
         }
     }
 
     sealed interface Decision {
         /** The changes may be none. */
-        record Reissue(List<Ticket.Change> changes) implements Decision {}
+        record Reissue(List<QueueTicket.Change> changes) implements Decision {}
 
         /** The run lacks memory through no fault of the others. */
         record Fail(long run) implements Decision {}
@@ -169,7 +169,7 @@ final class AdmissionPolicy {
 
     private static Decision admit(List<Run> chosen, List<Run> running) {
         boolean shared = chosen.size() + running.size() > 1;
-        List<Ticket.Change> changes = new ArrayList<>();
+        List<QueueTicket.Change> changes = new ArrayList<>();
         chosen.forEach(run -> changes.add(run.getting(run.ticket.admitted(shared))));
         running.stream()
                 .filter(run -> !chosen.isEmpty() && !run.ticket.shared())
@@ -194,10 +194,10 @@ final class AdmissionPolicy {
         Set<String> programs = new HashSet<>(Set.of(stopped.program));
         evicted.forEach(run -> programs.add(run.program));
 
-        List<Ticket.Change> changes = new ArrayList<>();
+        List<QueueTicket.Change> changes = new ArrayList<>();
         for (List<Run> some : List.of(running, queued)) {
             for (Run run : some) {
-                Ticket next = programs.contains(run.program) ? run.ticket.settlingIn(settleMs) : run.ticket;
+                QueueTicket next = programs.contains(run.program) ? run.ticket.settlingIn(settleMs) : run.ticket;
                 if (evicted.contains(run)) {
                     next = next.requeued();
                 } else if (run.id == stopped.id) {

@@ -2,10 +2,10 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.ledger.Standing;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
@@ -14,7 +14,7 @@ import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
-import idem.engine.run.Holdup;
+import idem.engine.run.BlockedReason;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
@@ -53,7 +53,7 @@ final class Coordinators {
     private record Tagged(long tag, Coordinator coordinator) {}
 
     private final Term term;
-    private final Custody custody;
+    private final ReplicationCheck replicationCheck;
     private final RunQueue queue;
     private final RunPorts ports;
     private final Loop loop;
@@ -63,7 +63,7 @@ final class Coordinators {
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
-    private final Denials denials = new Denials();
+    private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
@@ -71,9 +71,9 @@ final class Coordinators {
     private long updatedAtMs;
     private volatile boolean closed;
 
-    Coordinators(Term term, Custody custody, RunQueue queue, RunPorts ports, Loop loop) {
+    Coordinators(Term term, ReplicationCheck replicationCheck, RunQueue queue, RunPorts ports, Loop loop) {
         this.queue = queue;
-        this.custody = custody;
+        this.replicationCheck = replicationCheck;
         this.loop = loop;
         this.term = term;
         this.ports = ports;
@@ -150,13 +150,13 @@ final class Coordinators {
                         .isEmpty());
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
-        denials.retain(byRun.keySet());
+        rejectedBlobs.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
         }
-        List<Member> live = members(facts, Standing.LIVE);
-        List<Member> suspected = members(facts, Standing.SUSPECTED);
+        List<Member> live = members(facts, NodeState.LIVE);
+        List<Member> suspected = members(facts, NodeState.SUSPECTED);
         for (RunRecord run : running) {
             if (!run.origin().isOfThisBuild()) {
                 stopForeign(run);
@@ -176,14 +176,14 @@ final class Coordinators {
                             coordinator
                                     .holdup()
                                     .map(holdup -> describe(holdup, ledger.roster()))
-                                    .or(() -> denials.explain(run.id(), ledger.roster()))
+                                    .or(() -> rejectedBlobs.explain(run.id(), ledger.roster()))
                                     .orElse(""));
                 }
             });
         }
     }
 
-    private static List<Member> members(Facts facts, Standing standing) {
+    private static List<Member> members(Facts facts, NodeState standing) {
         return facts.ledger().roster().disks().stream()
                 .filter(node -> node.standing() == standing)
                 .map(node -> new Member(
@@ -202,7 +202,7 @@ final class Coordinators {
         }
     }
 
-    private static String describe(Holdup holdup, Roster roster) {
+    private static String describe(BlockedReason holdup, Roster roster) {
         int unnamed = holdup.disks().size() - MOST_NAMED;
         String nodes = holdup.disks().stream()
                 .limit(MOST_NAMED)
@@ -293,12 +293,12 @@ final class Coordinators {
         return blobs.isEmpty()
                 ? commit.get()
                 : CompletableFuture.completedFuture(blobs)
-                        .thenComposeAsync(_ -> custody.name(blobs, commit), term.loop())
+                        .thenComposeAsync(_ -> replicationCheck.name(blobs, commit), term.loop())
                         .whenComplete((_, failure) -> {
                             if (failure == null) {
-                                denials.named(run, blobs);
+                                rejectedBlobs.named(run, blobs);
                             } else {
-                                denials.denied(run, TooFewCopiesException.blobsOf(failure));
+                                rejectedBlobs.denied(run, TooFewCopiesException.blobsOf(failure));
                             }
                         });
     }

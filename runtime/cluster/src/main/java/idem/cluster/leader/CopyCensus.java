@@ -40,7 +40,7 @@ final class CopyCensus {
         this.policy = policy;
     }
 
-    /** See {@link idem.cluster.store.Catalogue#lacking}. May be called from any thread. */
+    /** See {@link idem.cluster.store.BlobCatalogue#lacking}. May be called from any thread. */
     void lacking(Map<String, Set<Integer>> holdersByHash) {
         lacking = holdersByHash;
     }
@@ -59,7 +59,7 @@ final class CopyCensus {
         Set<String> unreachable = new HashSet<>();
         Map<List<Integer>, Boolean> isQuorum = new HashMap<>();
         int underReplicated = 0;
-        for (BlobRef blob : ledger.lastingBlobs()) {
+        for (BlobRef blob : ledger.durableBlobs()) {
             Set<Integer> without = basis.lacking.getOrDefault(blob.sha256(), Set.of());
             List<Integer> sound = blob.holders().stream()
                     .filter(disk -> basis.policy.isLive(disk) && !without.contains(disk))

@@ -1,7 +1,7 @@
 package idem.cluster.leader;
 
 import idem.cluster.ledger.Roster;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.transport.Address;
 import java.util.List;
@@ -28,7 +28,7 @@ final class CurrentPolicy {
     /** Both lists count while the seats change. They differ by one seat at most each way, so a majority of them all meets every majority of either. */
     ReplicationPolicy of(Roster nextRoster) {
         List<Address> nextVoters = term.voter().seating().all().stream()
-                .map(Seat::address)
+                .map(VoterId::address)
                 .distinct()
                 .toList();
         if (!nextRoster.equals(roster) || !nextVoters.equals(voters)) {

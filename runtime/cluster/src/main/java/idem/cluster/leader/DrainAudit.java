@@ -1,15 +1,15 @@
 package idem.cluster.leader;
 
-import idem.cluster.ledger.Account;
+import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Ledger;
-import idem.cluster.ledger.Lineage;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.time.Timeouts;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,8 +40,8 @@ final class DrainAudit {
     private final Term term;
     private final Holders holders;
     private final CurrentPolicy policy;
-    private final Custody custody;
-    private final RecoveryDesk recovery;
+    private final ReplicationCheck replicationCheck;
+    private final RecoveryHandler recovery;
     private final Map<Integer, Survey> surveysByDisk = new HashMap<>();
     private final Set<Integer> accounting = new HashSet<>();
     private Round round = new Round();
@@ -58,11 +58,16 @@ final class DrainAudit {
         boolean thin;
     }
 
-    DrainAudit(Term term, Holders holders, CurrentPolicy policy, Custody custody, RecoveryDesk recovery) {
+    DrainAudit(
+            Term term,
+            Holders holders,
+            CurrentPolicy policy,
+            ReplicationCheck replicationCheck,
+            RecoveryHandler recovery) {
         this.term = term;
         this.holders = holders;
         this.policy = policy;
-        this.custody = custody;
+        this.replicationCheck = replicationCheck;
         this.recovery = recovery;
     }
 
@@ -78,10 +83,10 @@ final class DrainAudit {
     /** Records what a later leader must know if the disk is to be removed while it is down. */
     private void account(NodeRecord node, Set<String> held) {
         Ledger ledger = term.ledger();
-        Account found = recovery.accountOf(node, ledger);
+        DiskReconciliation found = recovery.accountOf(node, ledger);
         boolean news = switch (found) {
             case OPEN -> false;
-            case AHEAD -> node.account() != Account.AHEAD;
+            case AHEAD -> node.account() != DiskReconciliation.AHEAD;
             case SETTLED -> isInDoubt(node, ledger) && isOnRecord(node, held, ledger);
         };
         if (news && accounting.add(node.node())) {
@@ -92,15 +97,15 @@ final class DrainAudit {
 
     /** A recovered ledger may have gone back, or begun empty, so any disk may have results of which it knows nothing. */
     private static boolean isInDoubt(NodeRecord node, Ledger ledger) {
-        boolean recovered = !ledger.era().equals(Era.FIRST)
-                || !ledger.roster().lineage().recovered().equals(Lineage.Point.START);
-        return node.account() == Account.AHEAD || (node.account() == Account.OPEN && recovered);
+        boolean recovered = !ledger.era().equals(ClusterGeneration.FIRST)
+                || !ledger.roster().lineage().recovered().equals(LeaderHistory.Point.START);
+        return node.account() == DiskReconciliation.AHEAD || (node.account() == DiskReconciliation.OPEN && recovered);
     }
 
     /** Repair does not record a further holder of a blob that has enough. */
     private boolean isOnRecord(NodeRecord node, Set<String> held, Ledger ledger) {
         ReplicationPolicy now = policy.of(ledger.roster());
-        return ledger.lastingBlobs().stream()
+        return ledger.durableBlobs().stream()
                 .filter(blob -> held.contains(blob.sha256()) && !blob.holders().contains(node.disk()))
                 .allMatch(blob -> now.afterDrains()
                         .isMetBy(blob.holders().stream().filter(now::isLive).toList()));
@@ -137,9 +142,9 @@ final class DrainAudit {
         return obstacle;
     }
 
-    /** What reaches the disk after its survey is left to {@link Custody}, or a drain could last as long as a run does. */
+    /** What reaches the disk after its survey is left to {@link ReplicationCheck}, or a drain could last as long as a run does. */
     private Optional<String> shortage(NodeRecord node, Ledger ledger, long sinceNs) {
-        if (custody.isNamingFromBefore(node.changedAt())) {
+        if (replicationCheck.isNamingFromBefore(node.changedAt())) {
             return Optional.of("what it has just stored is still being recorded");
         }
         if (!node.isLive()) {
@@ -159,7 +164,7 @@ final class DrainAudit {
                 .filter(NodeRecord::stays)
                 .collect(Collectors.toMap(NodeRecord::disk, node -> node));
         CopyRule needed = policy.of(ledger.roster()).afterDrains();
-        List<BlobRef> lacking = ledger.lastingBlobs().stream()
+        List<BlobRef> lacking = ledger.durableBlobs().stream()
                 .filter(isOnNode)
                 .filter(blob -> !needed.isMetBy(blob.holders().stream()
                         .flatMap(disk -> Stream.ofNullable(staying.get(disk)))

@@ -1,9 +1,9 @@
 package idem.cluster.leader;
 
-import idem.cluster.consensus.DiskMark;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
-import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.VoterDisk;
+import idem.cluster.consensus.WatermarkStore;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -17,11 +17,11 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.store.Catalogue;
+import idem.cluster.store.BlobCatalogue;
 import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,34 +34,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One term of one node's leadership. Unless it says otherwise, a method must be called on the control thread. */
-public final class Leadership implements Catalogue {
+public final class Leadership implements BlobCatalogue {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private final Term term;
 
     private final AwakeClock clock;
-    private final SeatKeeper seats;
+    private final VoterReconfigurer seats;
     private final Health health;
     private final Registrar registrar;
-    private final Custody custody;
+    private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
     private final CopyCensus census;
-    private final Confirmations confirmations;
+    private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
     private final RunQueue queue;
-    private final RunDesk runs;
+    private final RunHandler runs;
     private final DrainAudit audit;
-    private final NodeDesk nodes;
-    private final RecoveryDesk recovery;
-    private final Latecomers latecomers;
+    private final NodeHandler nodes;
+    private final RecoveryHandler recovery;
+    private final LateNodeNotifier lateNodes;
     private volatile Map<String, List<Integer>> layerCopies = Map.of();
 
     public Leadership(
             Leader self,
             Replica voter,
             Map<Address, NodeReport> foreignDisks,
-            SeatDisk disk,
-            DiskMark mark,
+            VoterDisk disk,
+            WatermarkStore mark,
             Calls calls,
             RunPorts ports,
             Membership membership,
@@ -71,30 +71,31 @@ public final class Leadership implements Catalogue {
             Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
 
-        this.term = new Term(self, voter, new Reads(() -> Quorum.confirmsLedger(voter, self.term(), calls)), loop);
+        this.term =
+                new Term(self, voter, new ReadBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)), loop);
         var _ = term.commit(new Entry.TermBegun(loop.random().nextLong() | 1)).whenComplete((_, failure) -> {
             if (failure != null && !isOver()) {
                 var _ = voter.handOver(null);
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
-        this.policy = new CurrentPolicy(term, calls.era().equals(Era.FIRST) ? firstVoters : 0);
+        this.policy = new CurrentPolicy(term, calls.era().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy);
-        this.confirmations = new Confirmations(term, holders, policy);
-        this.seats = new SeatKeeper(term, policy, disk, mark, calls, clock);
+        this.confirmations = new SaveConfirmer(term, holders, policy);
+        this.seats = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, seats, membership::publish);
-        this.custody = new Custody(term, holders, policy);
+        this.replicationCheck = new ReplicationCheck(term, holders, policy);
         this.queue = new RunQueue(term, clock, calls);
-        this.coordinators = new Coordinators(term, custody, queue, ports, coordinating);
+        this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunDesk(term, clock, seats, queue, coordinators, custody, confirmations, ports);
-        this.recovery = new RecoveryDesk(term, calls.era());
+        this.runs = new RunHandler(term, clock, seats, queue, coordinators, replicationCheck, confirmations, ports);
+        this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
-        this.audit = new DrainAudit(term, holders, policy, custody, recovery);
-        this.nodes = new NodeDesk(term, seats, audit);
-        this.latecomers = new Latecomers(self, calls);
+        this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
+        this.nodes = new NodeHandler(term, seats, audit);
+        this.lateNodes = new LateNodeNotifier(self, calls);
     }
 
     /** May be called from any thread. */
@@ -116,7 +117,7 @@ public final class Leadership implements Catalogue {
         confirmations.tick(ledger);
         queue.tick(ledger);
         runs.tick(ledger);
-        latecomers.tick(ledger.roster(), clock.millis());
+        lateNodes.tick(ledger.roster(), clock.millis());
     }
 
     public CompletableFuture<Reply> answer(Request.ForLeader request) {
@@ -131,7 +132,7 @@ public final class Leadership implements Catalogue {
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
             case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> answer(submit)));
             case Request.GiveUp failed -> {
-                custody.giveUp(failed.hashes());
+                replicationCheck.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());
             }
             case Request.Watch watch -> runs.watch(watch);
@@ -184,11 +185,11 @@ public final class Leadership implements Catalogue {
                         _ -> {
                             // Both are taken at one moment, so that no blob slips between being spared and being named.
                             Ledger ledger = term.ledger();
-                            Disposal disposal = custody.disposal(
+                            Disposal disposal = replicationCheck.disposal(
                                     recovery.surelyForgotten(ledger).isPresent());
                             return term.loop()
                                     .offload(() -> new Wanted(
-                                            ledger.lastingBlobs(),
+                                            ledger.durableBlobs(),
                                             ledger.layers(),
                                             ledger.running().stream()
                                                     .map(RunRecord::id)

@@ -1,22 +1,22 @@
 package idem.cluster.leader;
 
 import idem.cluster.index.IndexFollower;
-import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.ledger.Standing;
 import idem.cluster.protocol.Calls;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
-import idem.cluster.transport.Era;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +50,7 @@ final class Registrar {
 
     private final Term term;
     private final Calls calls;
-    private final SeatKeeper seats;
+    private final VoterReconfigurer seats;
     private final Consumer<View> publish;
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> ofOtherHistories = ConcurrentHashMap.newKeySet();
@@ -61,7 +61,7 @@ final class Registrar {
     private boolean arrivals;
     private boolean changes;
 
-    Registrar(Term term, Calls calls, SeatKeeper seats, Consumer<View> publish) {
+    Registrar(Term term, Calls calls, VoterReconfigurer seats, Consumer<View> publish) {
         this.calls = calls;
         this.term = term;
         this.seats = seats;
@@ -97,7 +97,7 @@ final class Registrar {
         Roster roster = term.ledger().roster();
         if (join.history() != 0 && join.history() != roster.history()) {
             // A later era is founded only once, so this is a backup that was copied over a folder which had entered it.
-            if (!calls.era().equals(Era.FIRST)
+            if (!calls.era().equals(ClusterGeneration.FIRST)
                     && calls.era().equals(term.ledger().era())) {
                 return term.read().thenApply(_ -> new Reply.Superseded());
             }
@@ -108,7 +108,7 @@ final class Registrar {
                                             + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it"));
         }
         boolean removed = roster.withFolder(join.who().folder())
-                .filter(node -> node.standing() == Standing.REMOVED)
+                .filter(node -> node.standing() == NodeState.REMOVED)
                 .isPresent();
         if (!removed && !join.mark().isIn(term.ledger())) {
             return meetOtherHistory(join.who().address(), join.mark(), join.draws());
@@ -129,7 +129,7 @@ final class Registrar {
         Entry entry = ahead && !filling ? new Entry.JoinAhead(join.who()) : new Entry.Join(join.who());
         Optional<NodeRecord> successor = roster.withFolder(join.who().folder())
                 .filter(node ->
-                        node.standing() == Standing.REPLACED && node.who().equals(join.who()))
+                        node.standing() == NodeState.REPLACED && node.who().equals(join.who()))
                 .flatMap(node -> roster.at(node.address()))
                 .filter(NodeRecord::isLive);
         return successor.isEmpty()
@@ -153,7 +153,7 @@ final class Registrar {
                 .isPresent();
         return (member ? term.read() : term.commit(entry)).thenApply(ledger -> {
             NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
-            if (node.standing() == Standing.REMOVED) {
+            if (node.standing() == NodeState.REMOVED) {
                 return new Reply.Refused("it was removed from the cluster; "
                         + (ahead ? KEEP_THE_FOLDER : "give it an empty data folder to join again"));
             }
@@ -164,7 +164,7 @@ final class Registrar {
     }
 
     /** Answers a node whose mark the ledger lacks. That may be only because this leader was deposed, but then it can't commit. */
-    CompletableFuture<Reply> meetOtherHistory(Address node, Mark mark, Set<Long> draws) {
+    CompletableFuture<Reply> meetOtherHistory(Address node, CommitWatermark mark, Set<Long> draws) {
         if (mark.isSupersededBy(term.ledger(), draws)) {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
@@ -173,7 +173,7 @@ final class Registrar {
                 ? term.read()
                 : term.commit(new Entry.TwoHistories(node));
         return halted.thenApply(_ -> {
-            Reply.NotYet answer = RecoveryDesk.haltedBy(node);
+            Reply.NotYet answer = RecoveryHandler.haltedBy(node);
             log.report(answer.why());
             return answer;
         });
@@ -196,7 +196,7 @@ final class Registrar {
 
     private CompletableFuture<Boolean> answers(NodeRecord node) {
         return calls.send(node.address(), new Request.Identify(), Timeouts.ANSWER)
-                .handle((reply, _) -> reply instanceof Reply.Identified(Applicant there)
+                .handle((reply, _) -> reply instanceof Reply.Identified(NodeIdentity there)
                         && there.folder().equals(node.who().folder()));
     }
 

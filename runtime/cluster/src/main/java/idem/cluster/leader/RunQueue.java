@@ -4,8 +4,8 @@ import idem.cluster.leader.AdmissionPolicy.Decision;
 import idem.cluster.leader.AdmissionPolicy.Overflow;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.ledger.Ticket;
 import idem.cluster.protocol.Calls;
 import idem.engine.run.RunCommand;
 import java.util.HashMap;
@@ -119,8 +119,8 @@ final class RunQueue {
 
     private void see(RunRecord run) {
         Seen seen = byRun.computeIfAbsent(run.id(), _ -> new Seen(run, clock.millis()));
-        Ticket before = seen.run.ticket();
-        Ticket now = run.ticket();
+        QueueTicket before = seen.run.ticket();
+        QueueTicket now = run.ticket();
         seen.run = run;
         if (now.queued()) {
             seen.sinceMs = now.equals(before) ? seen.sinceMs : clock.millis();
@@ -168,7 +168,7 @@ final class RunQueue {
             case Decision.Fail(long run) ->
                 commit(new Entry.Advance(
                         run, new RunCommand.Fail(Objects.requireNonNull(byRun.get(run)).lackOfMemory)));
-            case Decision.Reissue(List<Ticket.Change> changes) -> {
+            case Decision.Reissue(List<QueueTicket.Change> changes) -> {
                 changes.stream()
                         .filter(change -> change.to().attempt() > change.from().attempt())
                         .forEach(change -> LOG.warn(

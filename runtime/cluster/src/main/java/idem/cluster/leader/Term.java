@@ -4,9 +4,9 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.OversizedEntryException;
-import idem.cluster.ledger.Pieces;
+import idem.cluster.ledger.PartialEntries;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.Mark;
 import idem.cluster.time.Loop;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,13 +15,13 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param loop the node's control thread
  */
-record Term(Leader leader, Replica voter, Reads reads, Loop loop) {
+record Term(Leader leader, Replica voter, ReadBatcher reads, Loop loop) {
     Ledger ledger() {
         return voter.ledger();
     }
 
-    Mark mark() {
-        return Mark.of(voter.applied(), ledger());
+    CommitWatermark mark() {
+        return CommitWatermark.of(voter.applied(), ledger());
     }
 
     /** Completes on the control thread, once the entry has been applied. */
@@ -46,7 +46,7 @@ record Term(Leader leader, Replica voter, Reads reads, Loop loop) {
     private CompletableFuture<Ledger> commitPieces(Entry entry) {
         try {
             CompletableFuture<Ledger> committed = CompletableFuture.completedFuture(ledger());
-            for (Entry.Piece piece : Pieces.cut(entry, leader.term())) {
+            for (Entry.Piece piece : PartialEntries.cut(entry, leader.term())) {
                 committed = committed.thenCompose(_ -> commit(piece));
             }
             return committed;

@@ -1,7 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
     @Tag(6)
-    record Join(@Tag(1) Applicant who) implements Entry {}
+    record Join(@Tag(1) NodeIdentity who) implements Entry {}
 
     @Tag(14)
     record Suspect(@Tag(1) List<Integer> nodes) implements Entry {}
@@ -59,16 +59,17 @@ public sealed interface Entry {
     /**
      * Lets the group serve clients again.
      *
-     * @param unmarked leaves the {@link Lineage} as it is, as an imported entry must if its build noted no recoveries there
+     * @param unmarked leaves the {@link LeaderHistory} as it is, as an imported entry must if its build noted no recoveries there
      */
     @Tag(4)
-    record EndRecovery(@Tag(1) Era era, @Tag(2) boolean unmarked) implements Entry {
-        public EndRecovery(Era era) {
+    record EndRecovery(
+            @Tag(1) ClusterGeneration era, @Tag(2) boolean unmarked) implements Entry {
+        public EndRecovery(ClusterGeneration era) {
             this(era, false);
         }
     }
 
-    /** Is a leader's first entry. See {@link Lineage}. */
+    /** Is a leader's first entry. See {@link LeaderHistory}. */
     @Tag(15)
     record TermBegun(@Tag(1) long draw) implements Entry {}
 
@@ -81,7 +82,7 @@ public sealed interface Entry {
     record Unanswered(@Tag(1) List<Address> nodes) implements Entry {}
 
     /**
-     * Part of an entry that is too large for the log. That takes effect with the last of its {@link Pieces}.
+     * Part of an entry that is too large for the log. That takes effect with the last of its {@link PartialEntries}.
      *
      * @param term of the leader that cut it
      * @param whole the hash of the encoded entry
@@ -96,11 +97,11 @@ public sealed interface Entry {
 
     /** Sets {@link NodeRecord#account}, unless another process has joined with the disk since. */
     @Tag(1)
-    record Accounted(@Tag(1) int node, @Tag(2) Account account) implements Entry {}
+    record Accounted(@Tag(1) int node, @Tag(2) DiskReconciliation account) implements Entry {}
 
-    /** Does as {@link Join} does, for a disk that is {@link Account#AHEAD}. As two entries, the second might be lost. */
+    /** Does as {@link Join} does, for a disk that is {@link DiskReconciliation#AHEAD}. As two entries, the second might be lost. */
     @Tag(18)
-    record JoinAhead(@Tag(1) Applicant who) implements Entry {}
+    record JoinAhead(@Tag(1) NodeIdentity who) implements Entry {}
 
     /**
      * Stands in an imported log for an entry that changed a run, and says what the earlier build made of it.
@@ -128,5 +129,5 @@ public sealed interface Entry {
     }
     /** Lets runs out of the queue, or sends them back to it. */
     @Tag(40)
-    record Reissue(@Tag(1) List<Ticket.Change> changes) implements Entry {}
+    record Reissue(@Tag(1) List<QueueTicket.Change> changes) implements Entry {}
 }

@@ -1,6 +1,6 @@
 package idem.cluster.ledger;
 
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -26,17 +26,18 @@ import org.pcollections.PMap;
  * @param era the latest whose recovery has ended
  * @param lastRun the highest number that a run has had, or may have had
  * @param runs in the order of their numbers, which may have gaps
- * @param moved the holders of each lasting blob that repair has moved, by its hash
+ * @param moved the holders of each durable blob that repair has moved, by its hash
  */
 public record Ledger(
         @Tag(1) long version,
-        @Tag(2) Era era,
+        @Tag(2) ClusterGeneration era,
         @Tag(3) long lastRun,
         @Tag(4) Roster roster,
         @Tag(5) List<RunRecord> runs,
         @Tag(6) Map<String, List<Integer>> moved,
-        @Tag(7) Pieces pieces) {
-    public static final Ledger EMPTY = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), Pieces.NONE);
+        @Tag(7) PartialEntries pieces) {
+    public static final Ledger EMPTY =
+            new Ledger(0, ClusterGeneration.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), PartialEntries.NONE);
 
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
     static final int TRACES_KEPT = 16;
@@ -46,8 +47,8 @@ public record Ledger(
         return switch (entry) {
             case Entry.Join join -> with(roster.join(join.who(), next));
             case Entry.JoinAhead join -> with(roster.joinAhead(join.who(), next));
-            case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), Standing.LIVE, Standing.SUSPECTED, next));
-            case Entry.Revive revive -> with(roster.move(revive.nodes(), Standing.SUSPECTED, Standing.LIVE, next));
+            case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), NodeState.LIVE, NodeState.SUSPECTED, next));
+            case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
@@ -68,7 +69,8 @@ public record Ledger(
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
             case Entry.Reissue reissue ->
-                new Ledger(next, era, lastRun, roster, Tickets.reissue(runs, reissue.changes()), moved, pieces);
+                new Ledger(
+                        next, era, lastRun, roster, QueueTransitions.reissue(runs, reissue.changes()), moved, pieces);
         };
     }
 
@@ -105,7 +107,7 @@ public record Ledger(
      * Lists the blobs that must be kept, where they are now. What can't be computed again comes first. Content that was
      * stored more than once, as by equal runs, is listed once with all of its holders.
      */
-    public List<BlobRef> lastingBlobs() {
+    public List<BlobRef> durableBlobs() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         namedBlobs().forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
         return blobs.values().stream().map(this::locate).toList();
@@ -124,7 +126,7 @@ public record Ledger(
         return List.copyOf(blobs.values());
     }
 
-    /** Returns every holder that {@link #lastingBlobs} lists for some content, since repair relies on any of them. */
+    /** Returns every holder that {@link #durableBlobs} lists for some content, since repair relies on any of them. */
     public List<Integer> holdersOf(String sha256) {
         return namedBlobs()
                 .filter(blob -> blob.sha256().equals(sha256))
@@ -144,13 +146,13 @@ public record Ledger(
     }
 
     private Ledger add(Entry.Piece piece) {
-        Pieces more = pieces.with(piece);
+        PartialEntries more = pieces.with(piece);
         return more.wholeOf(piece)
                 .map(whole -> holding(more.without(piece.whole())).apply(whole))
                 .orElseGet(() -> holding(more).with(roster));
     }
 
-    private Ledger holding(Pieces nextPieces) {
+    private Ledger holding(PartialEntries nextPieces) {
         return new Ledger(version, era, lastRun, roster, runs, moved, nextPieces);
     }
 

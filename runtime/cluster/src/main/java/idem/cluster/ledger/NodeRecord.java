@@ -17,18 +17,18 @@ public record NodeRecord(
         @Tag(1) int disk,
         @Tag(2) int node,
         @Tag(3) int former,
-        @Tag(4) Applicant who,
-        @Tag(5) Standing standing,
+        @Tag(4) NodeIdentity who,
+        @Tag(5) NodeState standing,
         @Tag(6) boolean draining,
         @Tag(7) int forfeits,
-        @Tag(8) Account account,
+        @Tag(8) DiskReconciliation account,
         @Tag(9) long changedAt) {
     public Address address() {
         return who.address();
     }
 
     public boolean isLive() {
-        return standing == Standing.LIVE;
+        return standing == NodeState.LIVE;
     }
 
     /** Says whether it is live, and nobody means to stop it. */
@@ -40,7 +40,7 @@ public record NodeRecord(
         return new Disk(disk, who.address(), who.machine());
     }
 
-    NodeRecord with(Standing nextStanding, boolean nextDraining, long version) {
+    NodeRecord with(NodeState nextStanding, boolean nextDraining, long version) {
         return new NodeRecord(disk, node, former, who, nextStanding, nextDraining, forfeits, account, version);
     }
 
@@ -48,7 +48,7 @@ public record NodeRecord(
         return new NodeRecord(disk, node, former, who, standing, draining, inARow, account, version);
     }
 
-    NodeRecord with(Account next, long version) {
+    NodeRecord with(DiskReconciliation next, long version) {
         return new NodeRecord(disk, node, former, who, standing, draining, forfeits, next, version);
     }
 

@@ -28,7 +28,7 @@ public record Origin(
         @Tag(5) String jdk,
         @Tag(6) String build,
         @Tag(7) long submittedAtMillis,
-        @Tag(20) Booking booking) {
+        @Tag(20) RunOptions booking) {
     private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
 
     /** Of a run that a recovery knows only by its results. */
@@ -36,7 +36,7 @@ public record Origin(
             new Origin("unknown", NO_BLOB, NO_BLOB.sha256(), NO_BLOB, "unknown", "unknown", 0);
 
     public Origin {
-        booking = Objects.requireNonNullElse(booking, Booking.NONE);
+        booking = Objects.requireNonNullElse(booking, RunOptions.NONE);
     }
 
     public Origin(
@@ -47,7 +47,7 @@ public record Origin(
             String jdk,
             String build,
             long submittedAtMillis) {
-        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, Booking.NONE);
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, RunOptions.NONE);
     }
 
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */

@@ -23,11 +23,11 @@ import java.util.stream.Stream;
  */
 public record Roster(
         @Tag(1) long history,
-        @Tag(2) Lineage lineage,
+        @Tag(2) LeaderHistory lineage,
         @Tag(3) int lives,
         @Tag(4) List<NodeRecord> disks,
         @Tag(5) List<Address> missed) {
-    static final Roster EMPTY = new Roster(0, Lineage.EMPTY, 0, List.of(), List.of());
+    static final Roster EMPTY = new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of());
 
     public Optional<NodeRecord> withFolder(String folder) {
         return disks.stream().filter(disk -> disk.who().folder().equals(folder)).findAny();
@@ -56,19 +56,20 @@ public record Roster(
         return disks.stream().filter(disk -> disk.changedAt() > version).toList();
     }
 
-    Roster join(Applicant who, long version) {
+    Roster join(NodeIdentity who, long version) {
         NodeRecord old = withFolder(who.folder()).orElse(null);
         if (old != null
-                && (old.standing() == Standing.REMOVED
+                && (old.standing() == NodeState.REMOVED
                         || (old.isLive() && old.who().equals(who)))) {
             return this;
         }
         Roster cleared = change(
                 disk -> disk.address().equals(who.address()) && !disk.standing().isRetired(),
-                disk -> disk.with(Standing.REPLACED, disk.draining(), version));
+                disk -> disk.with(NodeState.REPLACED, disk.draining(), version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
-            next.add(new NodeRecord(disks.size(), lives, lives, who, Standing.LIVE, false, 0, Account.OPEN, version));
+            next.add(new NodeRecord(
+                    disks.size(), lives, lives, who, NodeState.LIVE, false, 0, DiskReconciliation.OPEN, version));
         } else {
             next.set(
                     old.disk(),
@@ -77,20 +78,23 @@ public record Roster(
                             lives,
                             old.node(),
                             who,
-                            Standing.LIVE,
+                            NodeState.LIVE,
                             old.draining(),
                             old.forfeits(),
-                            old.account() == Account.AHEAD ? Account.AHEAD : Account.OPEN,
+                            old.account() == DiskReconciliation.AHEAD
+                                    ? DiskReconciliation.AHEAD
+                                    : DiskReconciliation.OPEN,
                             version));
         }
         return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed);
     }
 
-    Roster joinAhead(Applicant who, long version) {
-        return join(who, version).change(disk -> disk.who().equals(who), disk -> disk.with(Account.AHEAD, version));
+    Roster joinAhead(NodeIdentity who, long version) {
+        return join(who, version)
+                .change(disk -> disk.who().equals(who), disk -> disk.with(DiskReconciliation.AHEAD, version));
     }
 
-    Roster with(Lineage next) {
+    Roster with(LeaderHistory next) {
         return new Roster(history, next, lives, disks, missed);
     }
 
@@ -103,7 +107,7 @@ public record Roster(
                 Stream.concat(missed.stream(), nodes.stream()).distinct().toList());
     }
 
-    Roster move(List<Integer> nodes, Standing from, Standing to, long version) {
+    Roster move(List<Integer> nodes, NodeState from, NodeState to, long version) {
         Set<Integer> moving = Set.copyOf(nodes);
         return change(
                 disk -> moving.contains(disk.node()) && disk.standing() == from,
@@ -115,21 +119,23 @@ public record Roster(
     }
 
     Roster remove(int number, long version) {
-        return change(disk -> disk.disk() == number, disk -> disk.with(Standing.REMOVED, disk.draining(), version));
+        return change(disk -> disk.disk() == number, disk -> disk.with(NodeState.REMOVED, disk.draining(), version));
     }
 
     Roster forfeit(int number, int inARow, long version) {
         return change(disk -> disk.disk() == number, disk -> disk.withForfeits(inARow, version));
     }
 
-    Roster account(int node, Account account, long version) {
+    Roster account(int node, DiskReconciliation account, long version) {
         return change(disk -> disk.node() == node, disk -> disk.with(account, version));
     }
 
     /** The ledger may have been restored from before a settled disk saved more. */
     Roster recover(long version) {
         return with(lineage.recover(version))
-                .change(disk -> disk.account() == Account.SETTLED, disk -> disk.with(Account.OPEN, version));
+                .change(
+                        disk -> disk.account() == DiskReconciliation.SETTLED,
+                        disk -> disk.with(DiskReconciliation.OPEN, version));
     }
 
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {

@@ -34,16 +34,16 @@ public record RunRecord(
         @Tag(5) boolean cutShort,
         @Tag(6) Set<String> unconfirmed,
         @Tag(12) boolean recomputing,
-        @Tag(20) Ticket ticket) {
+        @Tag(20) QueueTicket ticket) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
     public RunRecord {
-        ticket = Objects.requireNonNullElse(ticket, Ticket.ALONE);
+        ticket = Objects.requireNonNullElse(ticket, QueueTicket.ALONE);
     }
 
     static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
-        Ticket ticket = alone ? Ticket.ALONE : Ticket.QUEUED;
+        QueueTicket ticket = alone ? QueueTicket.ALONE : QueueTicket.QUEUED;
         return new RunRecord(id, submit.identity(), submit.origin(), submit.state(), false, Set.of(), false, ticket);
     }
 
@@ -60,7 +60,7 @@ public record RunRecord(
                 listing.wholeStop().isEmpty(),
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()),
                 false,
-                Ticket.ALONE);
+                QueueTicket.ALONE);
     }
 
     /** Says whether it has yet to stop. It may be queued. */
@@ -96,9 +96,9 @@ public record RunRecord(
                 doubtful.getOrDefault(true, List.of()));
     }
 
-    /** Lists the lasting blobs that it names. */
+    /** Lists the durable blobs that it names. */
     Stream<BlobRef> blobs() {
-        return Stream.concat(state.lastingBlobs().stream(), origin.blobs());
+        return Stream.concat(state.durableBlobs().stream(), origin.blobs());
     }
 
     RunRecord withSavedBlobs(UnaryOperator<BlobRef> change) {
@@ -118,7 +118,7 @@ public record RunRecord(
     }
 
     /** An attempt that ends leaves its checkpoints to the next. */
-    RunRecord with(Ticket next) {
+    RunRecord with(QueueTicket next) {
         RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
         return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next);
     }

@@ -1,2 +1,2 @@
-/** What the control group agrees on: nodes, runs, and where lasting blobs are. It is immutable, and knows no clock. */
+/** What the control group agrees on: nodes, runs, and where durable blobs are. It is immutable, and knows no clock. */
 package idem.cluster.ledger;

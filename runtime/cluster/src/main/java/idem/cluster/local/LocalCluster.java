@@ -4,17 +4,17 @@ import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.ledger.Standing;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.node.FolderFormat;
 import idem.cluster.node.Node;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.BootstrapToken;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
 import idem.cluster.transport.FolderStamp;
-import idem.cluster.transport.FoundingRight;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -341,11 +341,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** An empty disk may have joined at the address since. */
     private static boolean wasRemoved(Address address, ClusterStatus status) {
-        List<Standing> disks = status.nodes().stream()
+        List<NodeState> disks = status.nodes().stream()
                 .filter(node -> node.address().equals(address))
                 .map(NodeRecord::standing)
                 .toList();
-        return disks.contains(Standing.REMOVED) && disks.stream().allMatch(Standing::isRetired);
+        return disks.contains(NodeState.REMOVED) && disks.stream().allMatch(NodeState::isRetired);
     }
 
     /** A copy may have added nodes of its own. Returns why the others were not started, first. */
@@ -414,7 +414,7 @@ public final class LocalCluster implements AutoCloseable {
     private boolean isOnlyACopy() throws IOException {
         return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && node.hasData())
                 && !isStampedAsOwn()
-                && !FoundingRight.isHeldBy(folder);
+                && !BootstrapToken.isHeldBy(folder);
     }
 
     private boolean isStampedAsOwn() throws IOException {
@@ -452,7 +452,7 @@ public final class LocalCluster implements AutoCloseable {
         if (hasBeenUp(folder)) {
             return;
         }
-        if (FoundingRight.isHeldBy(folder) && !Files.exists(mark)) {
+        if (BootstrapToken.isHeldBy(folder) && !Files.exists(mark)) {
             for (LocalNode node : nodes.subList(0, config.founders().size())) {
                 Node.format(config, node.address(), node.data());
             }
@@ -462,7 +462,7 @@ public final class LocalCluster implements AutoCloseable {
         if (!Files.exists(mark)) {
             Files.writeString(mark, FolderStamp.of(folder), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
         }
-        FoundingRight.useUp(folder);
+        BootstrapToken.useUp(folder);
     }
 
     private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {
@@ -502,7 +502,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         AwakeDeadline deadline = new AwakeDeadline(startTimeout());
         // Data folders from before a recovery must come up too, so that they can be recovered again.
-        try (ClusterClient client = ClusterClient.connect(config.in(Era.FIRST), Duration.ofSeconds(1))) {
+        try (ClusterClient client = ClusterClient.connect(config.in(ClusterGeneration.FIRST), Duration.ofSeconds(1))) {
             while (!haveJoined(awaited, ready, client)) {
                 pauseUnlessLate(deadline, "the " + awaited.size() + " nodes did not all join");
                 // Each answer lists every node.

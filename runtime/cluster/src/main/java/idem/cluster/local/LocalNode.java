@@ -1,8 +1,8 @@
 package idem.cluster.local;
 
-import idem.cluster.node.Crowding;
 import idem.cluster.node.DiskReader;
-import idem.cluster.protocol.Seat;
+import idem.cluster.node.SmallHeapMode;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.FolderStamp;
 import idem.cluster.transport.Secrets;
@@ -107,8 +107,8 @@ public final class LocalNode {
             // In a session of its own, it is deaf to the terminal's Ctrl-C and hang-up.
             command.add(SETSID.toString());
         }
-        boolean crowded = Crowding.isCrowded(options.heapMiB());
-        if (crowded && nodes >= YIELDING_FROM && index >= Seat.MOST && Files.isExecutable(NICE)) {
+        boolean crowded = SmallHeapMode.isCrowded(options.heapMiB());
+        if (crowded && nodes >= YIELDING_FROM && index >= VoterId.MOST && Files.isExecutable(NICE)) {
             // The first voters serve all the others, and need more than an equal share of the cores.
             command.addAll(List.of(NICE.toString(), "-n", "19"));
         }

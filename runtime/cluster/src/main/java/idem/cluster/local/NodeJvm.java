@@ -1,6 +1,6 @@
 package idem.cluster.local;
 
-import idem.cluster.node.Crowding;
+import idem.cluster.node.SmallHeapMode;
 import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
@@ -46,7 +46,7 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.shard.Slices::*",
             "-XX:CompileCommand=dontinline,idem.engine.shard.Checkpointer::*",
             "-XX:CompileCommand=dontinline,idem.engine.shard.Pinner::*",
-            "-XX:CompileCommand=dontinline,idem.engine.channels.Dispatch::send",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.BatchAssembler::send",
             "-XX:CompileCommand=dontinline,idem.engine.channels.BatchWriter::end",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.StreamWriter::makeRoom",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
@@ -112,7 +112,7 @@ public final class NodeJvm {
                 heapMiB < ROOMY_HEAP_MIB || ownCollector
                         ? List.of("-Xms" + Math.min(heapMiB / 4, 256 * cores) + "m")
                         : roomy(heapMiB, cores, ownMachine));
-        if (Crowding.isCrowded(heapMiB)) {
+        if (SmallHeapMode.isCrowded(heapMiB)) {
             options.addAll(CROWDED);
         } else if (offersHugePages()) {
             options.add("-XX:+UseTransparentHugePages");

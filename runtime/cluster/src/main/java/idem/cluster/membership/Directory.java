@@ -1,6 +1,6 @@
 package idem.cluster.membership;
 
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.overlay.Grid;
@@ -79,7 +79,7 @@ public final class Directory implements DiskDirectory {
 
     /** Says whether a node's number has gone to another process, as it may once the voters have been restored. */
     public boolean isAtOddsWith(List<NodeRecord> records) {
-        Map<Integer, Applicant> known = new HashMap<>();
+        Map<Integer, NodeIdentity> known = new HashMap<>();
         records().forEach(node -> known.put(node.node(), node.who()));
         return records.stream()
                 .anyMatch(node -> !known.getOrDefault(node.node(), node.who()).equals(node.who()));
@@ -101,7 +101,7 @@ public final class Directory implements DiskDirectory {
         Index now = index;
         List<Address> live = now.live().stream().map(Disk::address).toList();
         return new Grid(
-                Places.of(now.byDisk().values()),
+                GridPositions.of(now.byDisk().values()),
                 live,
                 voters,
                 config.isLarge(now.known().size()));

@@ -3,7 +3,7 @@ package idem.cluster.membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -45,7 +45,7 @@ public final class LeaderSearch {
         this.calls = calls;
         this.config = config;
         this.directory = directory;
-        this.voters = Seat.founding(config).stream().map(Seat::address).toList();
+        this.voters = VoterId.founding(config).stream().map(VoterId::address).toList();
     }
 
     public void votersAre(List<Address> addresses) {

@@ -1,14 +1,14 @@
 package idem.cluster.membership;
 
-import idem.cluster.consensus.Seats;
-import idem.cluster.health.Duties;
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.health.Health;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.health.ProbeAssignment;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
@@ -59,10 +59,10 @@ public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     private final ClusterConfig config;
-    private final Applicant who;
+    private final NodeIdentity who;
     private final Transport transport;
     private final Calls calls;
-    private final Seats seats;
+    private final LocalVoters seats;
     private final Loop loop;
     private final boolean crowded;
     private final Listener listener;
@@ -89,10 +89,10 @@ public final class Membership {
      */
     public Membership(
             ClusterConfig config,
-            Applicant who,
+            NodeIdentity who,
             long history,
             Transport transport,
-            Seats seats,
+            LocalVoters seats,
             Loop loop,
             boolean crowded,
             LongSupplier comingPauseMs,
@@ -152,7 +152,7 @@ public final class Membership {
         loop.execute(() -> gossip.publish(whole));
     }
 
-    private void join(NodeRecord self, View whole, Mark mark, Set<Long> draws) throws IOException {
+    private void join(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws) throws IOException {
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
         seats.mark().learn(draws);
@@ -182,7 +182,7 @@ public final class Membership {
         if (member) {
             List<NodeRecord> live =
                     directory.records().stream().filter(NodeRecord::isLive).toList();
-            health.follow(Duties.of(
+            health.follow(ProbeAssignment.of(
                     self,
                     live,
                     transport.grid(),
@@ -210,7 +210,7 @@ public final class Membership {
 
     /** A node that the leader takes for a voter reports too if it has no seat, since that is how a wiped one is found. */
     private void reportSeats() {
-        Mark mark = seats.mark().get();
+        CommitWatermark mark = seats.mark().get();
         Leader leader = lastLeader();
         List<String> held = seats.held();
         boolean seated = !held.isEmpty() || transport.grid().voters().contains(who.address());
@@ -221,7 +221,7 @@ public final class Membership {
         var report = new Request.Seated(who.address(), held, seats.serving(leader.term()), mark);
         var _ = calls.send(leader.address(), report, SEAT_REPORT_GAP.multipliedBy(3))
                 .whenComplete((reply, _) -> {
-                    if (reply instanceof Reply.Retired(List<String> retired, Mark committed)) {
+                    if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
                         seats.heardFromLeader(retired, committed);
                     } else if (reply instanceof Reply.Superseded) {
                         listener.superseded();
@@ -251,7 +251,7 @@ public final class Membership {
 
         @Override
         public Request.Join application() {
-            Mark mark = seats.mark().get();
+            CommitWatermark mark = seats.mark().get();
             return new Request.Join(
                     who,
                     history,
@@ -270,7 +270,7 @@ public final class Membership {
                 listener.copied(verdict);
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
-            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, Mark mark, Set<Long> draws)
+            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws)
                     && !refused) {
                 try {
                     join(self, whole, mark, draws);
@@ -305,7 +305,7 @@ public final class Membership {
                 return;
             }
             // A view of this history may be behind the mark only if its own leader has since given that.
-            Mark mark = seats.mark().get();
+            CommitWatermark mark = seats.mark().get();
             if (later.includes(mark)) {
                 seats.mark().learnLatest(later.lineage().draws());
                 seats.mark().raise(later.mark());

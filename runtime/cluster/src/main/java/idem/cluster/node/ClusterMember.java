@@ -1,10 +1,10 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.Seats;
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
@@ -44,7 +44,7 @@ public final class ClusterMember implements AutoCloseable {
     private static final Duration TIME_TO_READ_A_DISK = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
 
-    private final Applicant who;
+    private final NodeIdentity who;
     private final Transport transport;
     private final Calls calls;
     private final Machine machine;
@@ -58,7 +58,7 @@ public final class ClusterMember implements AutoCloseable {
     private volatile @Nullable BlobStore store;
     private volatile @Nullable Hosts hosts;
 
-    public ClusterMember(ClusterConfig config, Applicant who, Transport transport, Machine machine) {
+    public ClusterMember(ClusterConfig config, NodeIdentity who, Transport transport, Machine machine) {
         this.who = who;
         this.transport = transport;
         this.machine = machine;
@@ -118,7 +118,7 @@ public final class ClusterMember implements AutoCloseable {
         return now != null && now.isUnwritable();
     }
 
-    Seats seats() {
+    LocalVoters seats() {
         return control.seats();
     }
 

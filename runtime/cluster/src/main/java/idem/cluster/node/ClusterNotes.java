@@ -4,8 +4,8 @@ import idem.cluster.client.KnownNodes;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
-import idem.cluster.transport.Era;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,7 +37,7 @@ final class ClusterNotes {
     }
 
     /** A data folder that is restored from before a recovery does not know of it. */
-    void joinedIn(Era era) {
+    void joinedIn(ClusterGeneration era) {
         if (era.isAfter(config.era())) {
             write(into -> ClusterConfig.enter(into, era));
         }

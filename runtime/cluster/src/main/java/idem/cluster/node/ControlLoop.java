@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Replica;
-import idem.cluster.consensus.SeatDisk;
-import idem.cluster.consensus.Seats;
+import idem.cluster.consensus.VoterDisk;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.membership.Membership;
@@ -10,7 +10,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
@@ -43,8 +43,8 @@ final class ControlLoop implements AutoCloseable {
     private final int firstVoters;
     private final Address address;
     private final Calls calls;
-    private final SeatDisk disk;
-    private final Seats seats;
+    private final VoterDisk disk;
+    private final LocalVoters seats;
     private final Transport transport;
     private final RunPorts ports;
     private final Supplier<Membership> membership;
@@ -63,16 +63,16 @@ final class ControlLoop implements AutoCloseable {
         this.ports = ports;
         this.membership = membership;
         address = Objects.requireNonNull(transport.self().address());
-        firstVoters = Seat.founding(config).size();
+        firstVoters = VoterId.founding(config).size();
         calls = new Calls(transport);
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
         repairing = machine.newLoop("repair");
         disk = machine.seats();
-        seats = new Seats(disk, config, address, calls, loop, this::wake);
+        seats = new LocalVoters(disk, config, address, calls, loop, this::wake);
     }
 
-    Seats seats() {
+    LocalVoters seats() {
         return seats;
     }
 

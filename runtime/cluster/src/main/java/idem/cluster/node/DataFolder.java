@@ -1,15 +1,15 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
-import idem.cluster.consensus.ratis.SeatArchive;
-import idem.cluster.consensus.ratis.SeatFolders;
+import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.store.BlobFolder;
-import idem.cluster.store.LastingFiles;
+import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Secrets;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.stored.Tag;
@@ -56,7 +56,7 @@ final class DataFolder implements AutoCloseable {
             @Tag(3) long history) {}
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
-    private static final RecordCodec<Era> ERAS = RecordCodec.of(Era.class);
+    private static final RecordCodec<ClusterGeneration> ERAS = RecordCodec.of(ClusterGeneration.class);
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final Path root;
@@ -86,7 +86,7 @@ final class DataFolder implements AutoCloseable {
     }
 
     static boolean hasBeenUsed(Path root) {
-        return MirroredFile.exists(root.resolve("identity")) || SeatArchive.existsIn(controlIn(root));
+        return MirroredFile.exists(root.resolve("identity")) || OfflineVoterReader.existsIn(controlIn(root));
     }
 
     static IOException ofAnotherCluster(Path root) {
@@ -136,23 +136,23 @@ final class DataFolder implements AutoCloseable {
     }
 
     ResultIndex openIndex() throws IOException {
-        return ResultIndex.open(indexIn(root), new LastingFiles(blobs()));
+        return ResultIndex.open(indexIn(root), new DurableFiles(blobs()));
     }
 
     /** A folder that has lost its era is in the first, and follows the first node of a later one that it meets. */
-    Era era() throws IOException {
+    ClusterGeneration era() throws IOException {
         return MirroredFile.readUnlessLost(root.resolve("era"))
                 .map(ERAS::decode)
-                .orElse(Era.FIRST);
+                .orElse(ClusterGeneration.FIRST);
     }
 
     /**
      * Leaves the old history for good, and keeps what its seats knew of runs. The era is written last: a folder that stops
      * short of that has only lost its seats, and goes through this again.
      */
-    void enter(Era later) throws IOException {
+    void enter(ClusterGeneration later) throws IOException {
         setSeatsAside();
-        SeatFolders.clearMark(mark());
+        VoterFolders.clearMark(mark());
         joined(0);
         MirroredFile.write(root.resolve("era"), ERAS.encode(later));
     }
@@ -175,9 +175,9 @@ final class DataFolder implements AutoCloseable {
     }
 
     private void setSeatsAside() throws IOException {
-        SeatFolders.giveUpReserve(control());
+        VoterFolders.giveUpReserve(control());
         ResultIndex index = openIndex();
-        for (SeatArchive seat : SeatArchive.readAll(control())) {
+        for (OfflineVoterReader seat : OfflineVoterReader.readAll(control())) {
             index.keep(seat.runs());
             index.keepLastRun(seat.lastRun());
         }

@@ -1,11 +1,11 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.ratis.SeatArchive;
+import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.Folders;
 import idem.cluster.protocol.DiskContents;
-import idem.cluster.store.LastingFiles;
+import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.upgrade.Importer;
 import idem.engine.ports.BlobRef;
@@ -59,7 +59,7 @@ public record DiskReader(Path root) {
 
     /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
     private DiskContents contents(DiskReader blobs, List<String> unreadable) {
-        List<SeatArchive> seats = SeatArchive.readAll(DataFolder.controlIn(root));
+        List<OfflineVoterReader> seats = OfflineVoterReader.readAll(DataFolder.controlIn(root));
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
         // The index comes after the seats, whose runs may be moving into it.
         List<RunListing> indexed =
@@ -68,7 +68,7 @@ public record DiskReader(Path root) {
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
                 blobs.hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
-                seats.stream().mapToLong(SeatArchive::lastRun).max().orElse(0),
+                seats.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
                 unreadable);
     }
 
@@ -91,7 +91,7 @@ public record DiskReader(Path root) {
         }
     }
 
-    private LastingFiles copies() {
-        return new LastingFiles(DataFolder.blobsIn(root));
+    private DurableFiles copies() {
+        return new DurableFiles(DataFolder.blobsIn(root));
     }
 }

@@ -50,8 +50,8 @@ final class Heap {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
-    private final Tidying tidying = new Tidying(
-            Crowding.isCrowded(),
+    private final FullGcPolicy fullGcPolicy = new FullGcPolicy(
+            SmallHeapMode.isCrowded(),
             isPreTouched()
                     ? oldPools.stream()
                             .mapToLong(pool -> pool.getUsage().getInit())
@@ -105,7 +105,7 @@ final class Heap {
                 .mapToLong(pool -> pool.getUsage().getCommitted())
                 .sum();
         long soonBytes = oldBytes + 2 * (Runtime.getRuntime().totalMemory() - roomBytes);
-        boolean near = soonBytes > roomBytes || tidying.isDue(soonBytes, soonBytes) || weighing;
+        boolean near = soonBytes > roomBytes || fullGcPolicy.isDue(soonBytes, soonBytes) || weighing;
         long pauseMs = forecast.pauseMs(oldBytes);
         if (comingPauseMs == 0) {
             noticeGivenNs = nanoClock.getAsLong();
@@ -115,8 +115,8 @@ final class Heap {
 
     void tidy() {
         boolean judgesKnow = comingPauseMs == 0 || nanoClock.getAsLong() - noticeGivenNs > NOTICE_NS;
-        if (judgesKnow && (tidying.isDue(usedBytes(), oldBytes()) || weighing)) {
-            tidying.done(liveBytes(), forecast.lastMs());
+        if (judgesKnow && (fullGcPolicy.isDue(usedBytes(), oldBytes()) || weighing)) {
+            fullGcPolicy.done(liveBytes(), forecast.lastMs());
             weighingWanted = false;
             weighedNs = nanoClock.getAsLong();
         }

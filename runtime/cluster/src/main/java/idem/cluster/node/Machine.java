@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.SeatDisk;
+import idem.cluster.consensus.VoterDisk;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -33,7 +33,7 @@ public interface Machine {
     /** Returns how long the process may soon stand still, or 0 if no pause is near that its judges would mind. */
     long comingPauseMs();
 
-    SeatDisk seats();
+    VoterDisk seats();
 
     ResultIndex index();
 

@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The storage of a {@link Rehearsal}, which is too short to need anything deleted. It is thread-safe. */
+/** The storage of a {@link WarmUpRun}, which is too short to need anything deleted. It is thread-safe. */
 final class MemoryBlobs implements Blobs {
     private final Map<String, byte[]> byHash = new ConcurrentHashMap<>();
 
@@ -22,11 +22,11 @@ final class MemoryBlobs implements Blobs {
 
     @Override
     public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
-        return putLasting(content);
+        return putDurable(content);
     }
 
     @Override
-    public CompletableFuture<BlobRef> putLasting(byte[] content) {
+    public CompletableFuture<BlobRef> putDurable(byte[] content) {
         return CompletableFuture.completedFuture(put(content));
     }
 

@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.engine.ports.Room;
+import idem.engine.ports.SharedHeap;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,
  * and a sudden appetite hurts only its owner. A steady one ends in a nearly full heap, and the JVM does not say whose
  * objects those are: the run that allocates most may keep nothing. Then each run has measured turns, and the one
- * under which the heap grows most is stopped. But first, runs give up what they {@linkplain Room shelter}, the largest first.
+ * under which the heap grows most is stopped. But first, runs give up what they {@linkplain SharedHeap shelter}, the largest first.
  */
 final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
@@ -78,8 +78,8 @@ final class MemoryGuard implements AutoCloseable {
         }
     }
 
-    Room roomOf(RunWorkers run) {
-        return new Room() {
+    SharedHeap roomOf(RunWorkers run) {
+        return new SharedHeap() {
             @Override
             public boolean isFull() {
                 Heap heap = watched;

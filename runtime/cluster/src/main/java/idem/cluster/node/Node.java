@@ -1,32 +1,32 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.SeatDisk;
-import idem.cluster.consensus.ratis.GrowthFile;
-import idem.cluster.consensus.ratis.MemoFile;
+import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.ratis.PartnerFile;
-import idem.cluster.consensus.ratis.SeatFolders;
+import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
+import idem.cluster.consensus.ratis.RestartMarkerFile;
+import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.logs.NodeLogs;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
-import idem.cluster.protocol.Vitals;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.time.ThreadLoop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
-import idem.engine.host.Backlogs;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
+import idem.engine.host.UncommittedBudget;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
@@ -56,13 +56,13 @@ public final class Node implements AutoCloseable {
     private final DataFolder data;
     private final Transport transport;
     private final Workers workers;
-    private final Backlogs backlogs = new Backlogs();
+    private final UncommittedBudget backlogs = new UncommittedBudget();
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final NodeLogs logs;
 
-    private final CompletableFuture<Era> laterEra = new CompletableFuture<>();
+    private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String disabledClass;
 
@@ -72,10 +72,13 @@ public final class Node implements AutoCloseable {
      */
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
         try (DataFolder folder = new DataFolder(data, config)) {
-            if (folder.identity().history() == 0 && folder.era().equals(Era.FIRST)) {
-                new GrowthFile(NodeSettings.clusterFolder(config, data), address, Era.FIRST).delete();
-                new MemoFile(MemoFile.usualFolder(), config, address, Era.FIRST).delete();
-                SeatFolders.format(folder.control(), config, address);
+            if (folder.identity().history() == 0 && folder.era().equals(ClusterGeneration.FIRST)) {
+                new ReconfigurationMarkerFile(
+                                NodeSettings.clusterFolder(config, data), address, ClusterGeneration.FIRST)
+                        .delete();
+                new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, address, ClusterGeneration.FIRST)
+                        .delete();
+                VoterFolders.format(folder.control(), config, address);
             }
         }
     }
@@ -88,7 +91,7 @@ public final class Node implements AutoCloseable {
         try {
             // The disk missed that recovery, or has been restored from before it.
             if (settings.config().era().isAfter(data.era())) {
-                new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
+                new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
                 data.enter(settings.config().era());
             }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
@@ -118,7 +121,7 @@ public final class Node implements AutoCloseable {
         this.data = data;
         this.transport = transport;
         workers = new Workers(settings.cores(), System::nanoTime);
-        var who = new Applicant(
+        var who = new NodeIdentity(
                 transport.self().life(),
                 data.identity().folder(),
                 settings.address(),
@@ -126,9 +129,9 @@ public final class Node implements AutoCloseable {
                 settings.cores());
         Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
         var partner = new PartnerFile(apart, settings.address(), transport.era());
-        var growth = new GrowthFile(apart, settings.address(), transport.era());
-        var memo = new MemoFile(settings.memory(), settings.config(), settings.address(), transport.era());
-        var machine = new RealMachine(new SeatFolders(
+        var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
+        var memo = new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.era());
+        var machine = new RealMachine(new VoterFolders(
                 data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
         member = new ClusterMember(settings.config(), who, transport, machine);
         logs = new NodeLogs(
@@ -170,7 +173,7 @@ public final class Node implements AutoCloseable {
     }
 
     /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
-    CompletableFuture<Era> laterEra() {
+    CompletableFuture<ClusterGeneration> laterEra() {
         return laterEra;
     }
 
@@ -220,7 +223,7 @@ public final class Node implements AutoCloseable {
 
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
-                Vitals.measure(settings.data(), member.hasUnwritableDisk(), transport),
+                ProcessMetrics.measure(settings.data(), member.hasUnwritableDisk(), transport),
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
                 member.shortage().orElse(""));
     }
@@ -254,12 +257,12 @@ public final class Node implements AutoCloseable {
     }
 
     private final class RealMachine implements Machine, LinkListener {
-        private final SeatDisk seats;
+        private final VoterDisk seats;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
         private final Object checking = new Object();
 
-        RealMachine(SeatDisk seats) throws IOException {
+        RealMachine(VoterDisk seats) throws IOException {
             index = data.openIndex();
             this.seats = seats;
         }
@@ -271,7 +274,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public boolean isCrowded() {
-            return Crowding.isCrowded();
+            return SmallHeapMode.isCrowded();
         }
 
         @Override
@@ -280,7 +283,7 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
-        public SeatDisk seats() {
+        public VoterDisk seats() {
             return seats;
         }
 
@@ -376,7 +379,7 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
-        public void met(Era other) {
+        public void met(ClusterGeneration other) {
             if (other.isAfter(transport.era())) {
                 // Whoever hears of it closes the node, which the network's thread can't wait for.
                 var _ = transport.loop().offload(() -> laterEra.complete(other));

@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.ratis.GrowthFile;
-import idem.cluster.consensus.ratis.MemoFile;
-import idem.cluster.transport.Era;
+import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
+import idem.cluster.consensus.ratis.RestartMarkerFile;
+import idem.cluster.transport.ClusterGeneration;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -109,12 +109,13 @@ public final class NodeRunner implements AutoCloseable {
         }
     }
 
-    private void enter(Era era, DataFolder data) throws IOException {
+    private void enter(ClusterGeneration era, DataFolder data) throws IOException {
         // The era may be the one that it was in, if the recovery kept a group that had been restored.
-        new GrowthFile(NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
+        new ReconfigurationMarkerFile(
+                        NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
                 .delete();
-        new MemoFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
-        new MemoFile(settings.memory(), settings.config(), settings.address(), era).delete();
+        new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
+        new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), era).delete();
         data.enter(era);
     }
 }

@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.ratis.MemoFile;
+import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.nio.file.Path;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cores how many threads run programs
  * @param allowFaults whether it obeys requests to delay or cut its own links, as tests make
  * @param ownsProcess whether it may restart the process that it runs in
- * @param memory a folder that outlives the process and is never restored, or null if there is none; see {@link MemoFile}
+ * @param memory a folder that outlives the process and is never restored, or null if there is none; see {@link RestartMarkerFile}
  * @param local where its socket listens; see {@link idem.cluster.transport.Binding}
  */
 public record NodeSettings(
@@ -63,7 +63,7 @@ public record NodeSettings(
                 cores,
                 allowFaults,
                 ownsProcess,
-                ownsProcess ? MemoFile.usualFolder() : null);
+                ownsProcess ? RestartMarkerFile.usualFolder() : null);
     }
 
     public NodeSettings listeningAt(Address other) {

@@ -34,10 +34,10 @@ final class WarmUp implements AutoCloseable {
 
     private final ClusterConfig config;
     private final ClusterMember member;
-    private final Rehearsal.HostFactory hosts;
+    private final WarmUpRun.HostFactory hosts;
     private final CompletableFuture<Integer> done = new CompletableFuture<>();
 
-    WarmUp(ClusterConfig config, ClusterMember member, Rehearsal.HostFactory hosts) {
+    WarmUp(ClusterConfig config, ClusterMember member, WarmUpRun.HostFactory hosts) {
         this.config = config;
         this.member = member;
         this.hosts = hosts;
@@ -62,10 +62,10 @@ final class WarmUp implements AutoCloseable {
             var submission = Submission.inShards(
                     Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
             int results = 0;
-            try (var stage = new Stage(config)) {
+            try (var stage = new WarmUpNetwork(config)) {
                 for (int i = 0; i < REHEARSALS; i++) {
                     Duration grace = results == 0 && i == REHEARSALS - 1 ? LAST_CHANCE : Duration.ZERO;
-                    results += new Rehearsal(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS), grace);
+                    results += new WarmUpRun(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS), grace);
                 }
             }
             // A few hundred MiB of garbage have grown old, and now is the time at which a pause holds nobody up.

@@ -19,7 +19,7 @@ final class Watchdog implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(250);
 
     /** Hundreds of crowded nodes share one disk. */
-    private static final int TICKS_BETWEEN_PROBES = Crowding.isCrowded() ? 40 : 4;
+    private static final int TICKS_BETWEEN_PROBES = SmallHeapMode.isCrowded() ? 40 : 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
@@ -27,11 +27,11 @@ final class Watchdog implements AutoCloseable {
     private final Transport transport;
     private final Health health;
     private final Supplier<Optional<String>> breakdown;
-    private final Suspects suspects;
+    private final CrashLoopGuard suspects;
     private final DiskProbe disk;
     private final Thread thread = Thread.ofPlatform().name("watchdog").daemon().unstarted(this::run);
     private final byte[] outOfHeap = Restart.lastWords("its heap stays full, and it does little but collect garbage");
-    private final Thrashing thrashing;
+    private final ThrashingDetector thrashing;
     /** Prepared before there is any run, since a heap can fill between two ticks. */
     private final @Nullable Restart restart;
 
@@ -50,14 +50,14 @@ final class Watchdog implements AutoCloseable {
             Health health,
             Supplier<Optional<String>> breakdown,
             Supplier<CompletableFuture<?>> caughtUp,
-            Suspects suspects,
+            CrashLoopGuard suspects,
             LongSupplier nanoClock) {
         this.suspects = suspects;
         this.settings = settings;
         this.transport = transport;
         this.health = health;
         this.breakdown = breakdown;
-        this.thrashing = new Thrashing(nanoClock);
+        this.thrashing = new ThrashingDetector(nanoClock);
         this.restart = settings.ownsProcess() ? new Restart() : null;
         this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, write -> {
             var _ = caughtUp.get()

@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
 import idem.cluster.protocol.Load;
-import idem.engine.frames.StrandThread;
-import idem.engine.ports.Room;
+import idem.engine.frames.ProgramThread;
+import idem.engine.ports.SharedHeap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** The threads that run programs, which all runs share; one that ticks their hosts; and one that guards the heap. */
 final class Workers implements AutoCloseable {
-    private static final long TICK_MS = Crowding.isCrowded() ? 60 : 20;
+    private static final long TICK_MS = SmallHeapMode.isCrowded() ? 60 : 20;
 
     /** A program's own code stops within milliseconds. This is time on a core, so an overloaded machine adds none. */
     private static final Duration MOST_CPU_AFTER_STOP = Duration.ofSeconds(5);
@@ -35,12 +35,12 @@ final class Workers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final FairPool pool;
-    private final List<StrandThread> started = new CopyOnWriteArrayList<>();
+    private final List<ProgramThread> started = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ticker").daemon().factory());
     private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
     private final Map<Long, RunWorkers.Stragglers> stopping = new ConcurrentHashMap<>();
-    private final Suspects suspects = new Suspects(Restart.lastNote());
+    private final CrashLoopGuard suspects = new CrashLoopGuard(Restart.lastNote());
     private final MemoryGuard guard;
 
     /** One for all runs, since waking the thread costs more than a tick does, and none while there is no run. */
@@ -58,7 +58,7 @@ final class Workers implements AutoCloseable {
         return threads(count, _ -> {});
     }
 
-    private static ThreadPoolExecutor threads(int count, Consumer<StrandThread> onMade) {
+    private static ThreadPoolExecutor threads(int count, Consumer<ProgramThread> onMade) {
         AtomicInteger made = new AtomicInteger();
         return new ThreadPoolExecutor(
                 count,
@@ -67,7 +67,7 @@ final class Workers implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(),
                 task -> {
-                    var thread = new StrandThread(task, "worker-" + made.getAndIncrement());
+                    var thread = new ProgramThread(task, "worker-" + made.getAndIncrement());
                     thread.setDaemon(true);
                     onMade.accept(thread);
                     return thread;
@@ -79,7 +79,7 @@ final class Workers implements AutoCloseable {
         return pool.threads();
     }
 
-    Suspects suspects() {
+    CrashLoopGuard suspects() {
         return suspects;
     }
 
@@ -95,7 +95,7 @@ final class Workers implements AutoCloseable {
         return new RunWorkers(pool);
     }
 
-    Room roomOf(RunWorkers run) {
+    SharedHeap roomOf(RunWorkers run) {
         return guard.roomOf(run);
     }
 
@@ -150,7 +150,7 @@ final class Workers implements AutoCloseable {
 
     private void nudge() {
         started.removeIf(thread -> thread.getState() == Thread.State.TERMINATED);
-        started.forEach(StrandThread::nudge);
+        started.forEach(ProgramThread::nudge);
     }
 
     /** A scheduled task that throws is never run again. */

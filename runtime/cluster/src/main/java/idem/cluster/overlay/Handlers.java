@@ -1,8 +1,8 @@
 package idem.cluster.overlay;
 
 import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
-import idem.cluster.transport.Era;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
@@ -101,7 +101,7 @@ public final class Handlers {
         tell(listener -> listener.refused(peer));
     }
 
-    public void met(Era other) {
+    public void met(ClusterGeneration other) {
         tell(listener -> listener.met(other));
     }
 

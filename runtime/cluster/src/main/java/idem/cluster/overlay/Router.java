@@ -34,11 +34,11 @@ public final class Router {
     private final Address self;
     private final long ownKey;
     private final Links links;
-    private final Hops hops;
+    private final NeighbourSender hops;
     private final Handlers handlers;
     private final AtomicBoolean tickPending = new AtomicBoolean();
     private final SearchLimits limits;
-    private final Map<Address, Pair> pairs = new ConcurrentHashMap<>();
+    private final Map<Address, PeerSession> pairs = new ConcurrentHashMap<>();
     private final Map<Address, Loop.Timer> warming = new HashMap<>();
     private volatile Grid grid = Grid.UNKNOWN;
 
@@ -47,7 +47,7 @@ public final class Router {
         this.ownKey = self.key();
         this.links = links;
         this.handlers = handlers;
-        hops = new Hops(links);
+        hops = new NeighbourSender(links);
         limits = new SearchLimits(links.loop());
     }
 
@@ -90,7 +90,7 @@ public final class Router {
     }
 
     public void call(Address to, Call call) {
-        Pair pair = pairWith(to);
+        PeerSession pair = pairWith(to);
         if (!send(pair, pair.calls().open(call))) {
             call.answer()
                     .completeExceptionally(
@@ -113,7 +113,7 @@ public final class Router {
             links.counters().framesDropped.increment();
             return;
         }
-        Pair pair = pairWith(source);
+        PeerSession pair = pairWith(source);
         if (frame.kind() != Frame.Kind.DATAGRAM) {
             pair.receive(frame, envelope, hop);
             reportLoss(source, pair);
@@ -126,7 +126,7 @@ public final class Router {
         if (wasOpen && grid.isLarge() && grid.isLive(hop.key()) && grid.areNeighbours(self, hop)) {
             reconnect(hop);
         }
-        for (Pair pair : pairs.values()) {
+        for (PeerSession pair : pairs.values()) {
             if (pair.connectionBroke(hop, wasOpen, grid)) {
                 pair.calls().fail(why);
             }
@@ -176,14 +176,14 @@ public final class Router {
         }
     }
 
-    private void reportLoss(Address peer, Pair pair) {
+    private void reportLoss(Address peer, PeerSession pair) {
         if (pair.takeLoss()) {
             links.counters().losses.increment();
             handlers.reset(peer);
         }
     }
 
-    private boolean send(Pair pair, Frame frame) {
+    private boolean send(PeerSession pair, Frame frame) {
         boolean queued = pair.send(frame, grid);
         wake();
         return queued;
@@ -201,7 +201,7 @@ public final class Router {
             }
         } finally {
             tickPending.set(false);
-            if (pairs.values().stream().anyMatch(Pair::needsTicks)) {
+            if (pairs.values().stream().anyMatch(PeerSession::needsTicks)) {
                 wake();
             }
         }
@@ -228,10 +228,10 @@ public final class Router {
         }
     }
 
-    private Pair pairWith(Address peer) {
-        Pair known = pairs.get(peer);
+    private PeerSession pairWith(Address peer) {
+        PeerSession known = pairs.get(peer);
         return known != null
                 ? known
-                : pairs.computeIfAbsent(peer, _ -> new Pair(self, peer, grid, links, hops, limits));
+                : pairs.computeIfAbsent(peer, _ -> new PeerSession(self, peer, grid, links, hops, limits));
     }
 }

@@ -2,8 +2,8 @@ package idem.cluster.protocol;
 
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
-import idem.cluster.transport.GoBetweens;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.RaftRelays;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
@@ -42,7 +42,7 @@ public final class Calls {
         return sendDirectly(call.node(), call.request(), Timeouts.ANSWER);
     }
 
-    public GoBetweens goBetweens() {
+    public RaftRelays goBetweens() {
         return transport.goBetweens();
     }
 
@@ -85,7 +85,7 @@ public final class Calls {
         transport.roundTrips().woke(late);
     }
 
-    public Era era() {
+    public ClusterGeneration era() {
         return transport.era();
     }
 

@@ -2,7 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +18,7 @@ import java.util.Optional;
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  */
 public record ClusterStatus(
-        Era era,
+        ClusterGeneration era,
         Leader leader,
         List<NodeRecord> nodes,
         List<Address> voters,

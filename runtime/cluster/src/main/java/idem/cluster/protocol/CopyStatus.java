@@ -3,7 +3,7 @@ package idem.cluster.protocol;
 import java.util.Map;
 
 /**
- * How the copies of the cluster's lasting blobs stand.
+ * How the copies of the cluster's durable blobs stand.
  *
  * @param underReplicated how many blobs have a live copy, but fewer than a new result would need to be saved
  * @param unreachableByRun how many results have no sound copy on a live node, by the numbers of the runs that have any

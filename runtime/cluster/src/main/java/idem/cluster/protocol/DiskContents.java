@@ -9,7 +9,7 @@ import java.util.Set;
 /**
  * What a data folder says of itself.
  *
- * @param copies the hashes of its lasting blobs, whose bytes have not been checked
+ * @param copies the hashes of its durable blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
  * @param lastRun the highest number that it knows to have been given out or skipped
  * @param unreadable the files and folders that could not be read whole

@@ -1,6 +1,6 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Ledger;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,12 +11,12 @@ import java.util.Map;
  * @param known the most that it knows of each run, from whichever history, by identity
  * @param whole whether it could all be read
  */
-public record IndexSummary(Map<String, Extent> known, boolean whole) {
+public record IndexSummary(Map<String, IndexProgress> known, boolean whole) {
     public static final IndexSummary EMPTY = new IndexSummary(Map.of(), true);
 
     /** Keeps only the runs of which a ledger knows less. */
     public IndexSummary beyond(Ledger ledger) {
-        Map<String, Extent> ahead = new HashMap<>(known);
+        Map<String, IndexProgress> ahead = new HashMap<>(known);
         ledger.runs().forEach(run -> ahead.computeIfPresent(run.identity(), (_, own) -> own.exceeds(run) ? own : null));
         return new IndexSummary(ahead, whole);
     }

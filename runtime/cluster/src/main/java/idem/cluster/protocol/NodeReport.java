@@ -11,8 +11,8 @@ import java.util.Set;
  * @param committed the mark's position, or a later one that the node has kept apart from its data
  * @param draws of all the leaders up to the mark, or none if they are not known
  */
-public record NodeReport(List<Held> seats, Mark mark, LogPosition committed, Set<Long> draws) {
-    public NodeReport(List<Held> seats, Mark mark, LogPosition committed) {
+public record NodeReport(List<Held> seats, CommitWatermark mark, LogPosition committed, Set<Long> draws) {
+    public NodeReport(List<Held> seats, CommitWatermark mark, LogPosition committed) {
         this(seats, mark, committed, Set.of());
     }
 
@@ -23,8 +23,8 @@ public record NodeReport(List<Held> seats, Mark mark, LogPosition committed, Set
      * @param remade whether it was lost, and made again empty
      * @param draws see {@link idem.cluster.consensus.Replica#draws}
      */
-    public record Held(String id, SeatReport report, boolean elected, boolean remade, Set<Long> draws) {
-        public Held(String id, SeatReport report, boolean elected, boolean remade) {
+    public record Held(String id, VoterReport report, boolean elected, boolean remade, Set<Long> draws) {
+        public Held(String id, VoterReport report, boolean elected, boolean remade) {
             this(id, report, elected, remade, Set.of());
         }
     }
@@ -41,9 +41,9 @@ public record NodeReport(List<Held> seats, Mark mark, LogPosition committed, Set
 
     /** In one history, a log or a mark that has got as far as a committed position has every leader that came before that. */
     private boolean lacks(long draw, LogPosition committed) {
-        return (!mark.log().isBefore(committed) && Mark.isLacking(draw, draws))
+        return (!mark.log().isBefore(committed) && CommitWatermark.isLacking(draw, draws))
                 || seats.stream()
-                        .anyMatch(
-                                seat -> !seat.report().log().isBefore(committed) && Mark.isLacking(draw, seat.draws()));
+                        .anyMatch(seat -> !seat.report().log().isBefore(committed)
+                                && CommitWatermark.isLacking(draw, seat.draws()));
     }
 }

@@ -1,12 +1,12 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.Applicant;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -36,7 +36,7 @@ public sealed interface Reply {
     record Raft(byte[] body) implements Reply {}
 
     /** The report is null if the node has no readable copy of the seat. */
-    record Surveyed(@Nullable SeatReport report, Mark mark) implements Reply {}
+    record Surveyed(@Nullable VoterReport report, CommitWatermark mark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
 
@@ -47,19 +47,19 @@ public sealed interface Reply {
      *
      * @param shortage why the node can't store something for a run, or empty
      */
-    record Inspected(Vitals vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
+    record Inspected(ProcessMetrics vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
 
     record Log(LogPage page) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 
-    record Identified(Applicant who) implements Reply {}
+    record Identified(NodeIdentity who) implements Reply {}
 
     /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders. */
-    record Joined(NodeRecord self, View view, Mark mark, Set<Long> draws) implements Reply {}
+    record Joined(NodeRecord self, View view, CommitWatermark mark, Set<Long> draws) implements Reply {}
 
     /** Names those of the node's seats that have left the group for good. The mark is past their leaving. */
-    record Retired(List<String> seats, Mark mark) implements Reply {}
+    record Retired(List<String> seats, CommitWatermark mark) implements Reply {}
 
     /** What comes of a {@link Request.Submit}. */
     sealed interface Admission extends Reply {}
@@ -95,7 +95,7 @@ public sealed interface Reply {
     record IndexUpdates(List<IndexUpdate> updates) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
-    record Whereabouts(Era era, int disk) implements Reply {}
+    record Whereabouts(ClusterGeneration era, int disk) implements Reply {}
 
     record Intact(List<String> hashes) implements Reply {}
 

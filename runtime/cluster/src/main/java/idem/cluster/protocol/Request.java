@@ -1,13 +1,13 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.Applicant;
-import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.RunState;
 import idem.verifier.logs.LogMessage;
 import java.util.List;
@@ -29,7 +29,7 @@ public sealed interface Request {
 
         public enum Kind {
             VOTE,
-            /** Is from a candidate that is {@link Seating#established} by its own log. */
+            /** Is from a candidate that is {@link VoterConfiguration#established} by its own log. */
             VOTE_FOR_ESTABLISHED,
             APPEND,
             SNAPSHOT,
@@ -49,13 +49,13 @@ public sealed interface Request {
     }
 
     /** Asks what a seat's disk holds. A seat that asks names itself, so that one with an empty log knows whom to ask in turn. */
-    record Survey(String seat, @Nullable Seat asker) implements Request {}
+    record Survey(String seat, @Nullable VoterId asker) implements Request {}
 
     /** Asks what a node's whole disk holds. Any other node passes it on, for an asker that can't reach that one. */
     record SurveyNode(Address node, Address asker) implements Request {}
 
     /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
-    record TakeSeat(Seat seat) implements Request {}
+    record TakeSeat(VoterId seat) implements Request {}
 
     /** Asks any node to put a request to another, for one of two voters that can't reach each other. */
     record PassOn(Address node, Request request) implements Request {}
@@ -115,17 +115,17 @@ public sealed interface Request {
     /** Asks a node what its disk holds. */
     record Inventory() implements ForMachine {}
 
-    /** Asks a node which of some lasting blobs its disk has, with the right bytes. */
+    /** Asks a node which of some durable blobs its disk has, with the right bytes. */
     record ReadBack(List<String> hashes) implements ForMachine {}
 
     /** Tells a node of results that a recovery has left out, since the disks give their names more than one hash. */
     record Dispute(List<RunListing> runs) implements ForMachine {}
 
     /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
-    record EnterEra(Era era) implements ForMachine {}
+    record EnterEra(ClusterGeneration era) implements ForMachine {}
 
     /** Has a node of a new era begin its control group. */
-    record FoundGroup(Era era) implements Request {}
+    record FoundGroup(ClusterGeneration era) implements Request {}
 
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
@@ -137,8 +137,9 @@ public sealed interface Request {
      * @param draws of all the leaders up to the mark, or none if they are not known
      * @param index is empty once the process has been admitted
      */
-    record Join(Applicant who, long history, Mark mark, Set<Long> draws, IndexSummary index) implements ForLeader {
-        public Join(Applicant who, long history, Mark mark) {
+    record Join(NodeIdentity who, long history, CommitWatermark mark, Set<Long> draws, IndexSummary index)
+            implements ForLeader {
+        public Join(NodeIdentity who, long history, CommitWatermark mark) {
             this(who, history, mark, Set.of(), IndexSummary.EMPTY);
         }
     }
@@ -149,7 +150,7 @@ public sealed interface Request {
      * @param held the seats on its disk
      * @param serving those of them that accept this leader
      */
-    record Seated(Address node, List<String> held, List<String> serving, Mark mark) implements ForLeader {}
+    record Seated(Address node, List<String> held, List<String> serving, CommitWatermark mark) implements ForLeader {}
 
     record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
 
@@ -186,7 +187,8 @@ public sealed interface Request {
      * @param known the most that it knows of each, from whichever history
      * @param whole whether it could all be read
      */
-    record UpdateIndex(int node, Map<String, IndexUpdate.Position> held, Map<String, Extent> known, boolean whole)
+    record UpdateIndex(
+            int node, Map<String, IndexUpdate.Position> held, Map<String, IndexProgress> known, boolean whole)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */

@@ -1,6 +1,6 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.Lineage;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
@@ -30,7 +30,7 @@ public record View(
         Map<Long, Long> tags,
         long lastRun,
         LogPosition applied,
-        Lineage lineage) {
+        LeaderHistory lineage) {
     /**
      * Names a view.
      *
@@ -52,12 +52,12 @@ public record View(
         return stamp.leader();
     }
 
-    public Mark mark() {
-        return new Mark(applied, lineage.latestDraw(), stamp.version(), lineage.recovered());
+    public CommitWatermark mark() {
+        return new CommitWatermark(applied, lineage.latestDraw(), stamp.version(), lineage.recovered());
     }
 
     /** Says whether this view's history is sure to have passed through a mark. */
-    public boolean includes(Mark mark) {
+    public boolean includes(CommitWatermark mark) {
         return lineage.includes(mark.draw(), mark.version(), stamp.version());
     }
 

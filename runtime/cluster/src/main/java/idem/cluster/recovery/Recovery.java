@@ -10,8 +10,8 @@ import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
-import idem.cluster.transport.Reach;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Transport;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds the control group from the disks of the nodes that answer.
  *
  * <ol>
- *   <li>The {@link Absentees} are called until it is too late for them to go on by themselves.
- *   <li>Every node enters a new {@link Era}, which ends its part in the old group.
+ *   <li>The {@link MissingNodeProbe} are called until it is too late for them to go on by themselves.
+ *   <li>Every node enters a new {@link ClusterGeneration}, which ends its part in the old group.
  *   <li>One of them founds a group of one. The others join it, and are given seats as any spare node is.
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
  * </ol>
@@ -60,9 +60,9 @@ public final class Recovery implements AutoCloseable {
     private final Transport transport;
     private final Calls calls;
     private final Survivors survivors;
-    private final Absentees absentees;
+    private final MissingNodeProbe absentees;
     /** The latest that a node or the cluster's folder knows of. */
-    private final Era latestEra;
+    private final ClusterGeneration latestEra;
 
     private @Nullable Leader workingLeader;
 
@@ -75,16 +75,17 @@ public final class Recovery implements AutoCloseable {
      */
     public record Report(Survivors found, Survivors kept, ClusterStatus status) {}
 
-    private Recovery(Transport transport, List<Address> nodes, Era noted) throws IOException, InterruptedException {
+    private Recovery(Transport transport, List<Address> nodes, ClusterGeneration noted)
+            throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
         this.survivors = Survivors.find(calls, nodes, _ -> true);
-        Reach.requireThisBuild(transport, survivors.silent());
+        ConnectivityCheck.requireThisBuild(transport, survivors.silent());
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");
         }
-        this.absentees = new Absentees(survivors.silent(), calls, transport.loop());
+        this.absentees = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
         this.latestEra = noted.isAfter(survivors.latestEra()) ? noted : survivors.latestEra();
         this.workingLeader = poll(
                         electionPatience(),
@@ -96,7 +97,7 @@ public final class Recovery implements AutoCloseable {
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
     public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
-        Transport transport = Transport.client(config.in(Era.FIRST));
+        Transport transport = Transport.client(config.in(ClusterGeneration.FIRST));
         try {
             List<Address> nodes =
                     Stream.concat(config.founders().stream(), others.stream()).toList();
@@ -165,7 +166,7 @@ public final class Recovery implements AutoCloseable {
     }
 
     private Report attempt(long lastKnownRun) throws IOException, InterruptedException {
-        Era era = needsNewGroup() ? latestEra.next() : latestEra;
+        ClusterGeneration era = needsNewGroup() ? latestEra.next() : latestEra;
         List<Address> nodes = new ArrayList<>(survivors.nodes());
         if (needsNewGroup()) {
             nodes.addAll(absentees.awaitLapse());
@@ -212,7 +213,7 @@ public final class Recovery implements AutoCloseable {
         transport.close();
     }
 
-    private Leader found(List<Address> nodes, Era era) throws IOException, InterruptedException {
+    private Leader found(List<Address> nodes, ClusterGeneration era) throws IOException, InterruptedException {
         // At random, so that one bad disk does not spoil every attempt.
         Address founder = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
         return poll(

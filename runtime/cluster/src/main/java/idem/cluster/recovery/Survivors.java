@@ -6,7 +6,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +34,11 @@ import java.util.stream.Stream;
  * @param unreadable the files that could not be read whole, each with its node
  */
 public record Survivors(
-        Map<Address, Era> eras, List<Address> silent, List<FoundRun> runs, long lastRun, List<String> unreadable) {
+        Map<Address, ClusterGeneration> eras,
+        List<Address> silent,
+        List<FoundRun> runs,
+        long lastRun,
+        List<String> unreadable) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -43,9 +47,9 @@ public record Survivors(
 
     /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
     static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted) {
-        Map<Address, Era> eras = new LinkedHashMap<>();
+        Map<Address, ClusterGeneration> eras = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
-        Findings findings = new Findings();
+        DiskInventory findings = new DiskInventory();
         List<String> unreadable = new ArrayList<>();
         Map<Address, Reply.Inventory> inventories = new LinkedHashMap<>();
         Set<Address> named = new LinkedHashSet<>(first);
@@ -75,7 +79,8 @@ public record Survivors(
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
-    private static List<String> readBack(Calls calls, Map<Address, Reply.Inventory> inventories, Findings findings) {
+    private static List<String> readBack(
+            Calls calls, Map<Address, Reply.Inventory> inventories, DiskInventory findings) {
         Map<Address, CompletableFuture<Set<String>>> readings = new HashMap<>();
         inventories.forEach(
                 (node, inventory) -> readings.put(node, unsound(calls, node, findings.namedIn(inventory.contents()))));
@@ -131,7 +136,7 @@ public record Survivors(
         return List.copyOf(eras.keySet());
     }
 
-    Era latestEra() {
+    ClusterGeneration latestEra() {
         return Collections.max(eras.values());
     }
 

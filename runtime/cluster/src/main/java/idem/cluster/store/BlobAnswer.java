@@ -20,12 +20,12 @@ public sealed interface BlobAnswer {
     /**
      * Lists a disk's contents, or a page of them.
      *
-     * @param doubted those of the lasting copies that gave an error when they were last read, or are not known to be synced
+     * @param doubted those of the durable copies that gave an error when they were last read, or are not known to be synced
      * @param nowMs on the clock that stamped the copies
      * @param last the hash after which the next page begins, or null if there is none
      */
     record Stock(
-            List<LastingCopy> lasting,
+            List<DurableCopy> durable,
             Set<String> doubted,
             List<Long> checkpointedRuns,
             long nowMs,

@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
-/** Stores and fetches lasting blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
+/** Stores and fetches durable blobs from a process that has no disk in the cluster. It keeps trying, as {@link Blobs} does. */
 public final class BlobClient implements AutoCloseable {
     /** Bounds the pieces that wait in memory when a program has hundreds of packs. */
     private static final int BYTES_AT_ONCE = 16 * BlobRequest.PIECE_BYTES;
@@ -21,7 +21,7 @@ public final class BlobClient implements AutoCloseable {
 
     private final Disks disks;
     private final Operations operations;
-    private final Turns puts = new Turns(BYTES_AT_ONCE);
+    private final AsyncSemaphore puts = new AsyncSemaphore(BYTES_AT_ONCE);
 
     public BlobClient(Transport transport, DiskDirectory directory) {
         disks = new Disks(transport, directory, transport.loop());
@@ -29,9 +29,9 @@ public final class BlobClient implements AutoCloseable {
     }
 
     /** Fails if too few disks have room, which is how new work is refused. */
-    public CompletableFuture<BlobRef> putLasting(byte[] bytes) {
+    public CompletableFuture<BlobRef> putDurable(byte[] bytes) {
         return operations.start(put -> put.when(
-                disks.loop().offload(() -> Content.of(new Shelf.Lasting(), bytes)),
+                disks.loop().offload(() -> Content.of(new RetentionClass.Durable(), bytes)),
                 content -> puts.admit(
                         put,
                         Math.clamp(bytes.length, LEAST_BYTES_PER_PUT, BlobRequest.PIECE_BYTES),
@@ -58,8 +58,9 @@ public final class BlobClient implements AutoCloseable {
     }
 
     public Transfer<byte[]> fetch(BlobRef blob) {
-        var headway = new Headway(disks.window());
-        return new Transfer<>(operations.start(get -> Get.start(get, disks, blob, headway)), headway::bytes);
+        var fetchProgress = new FetchProgress(disks.window());
+        return new Transfer<>(
+                operations.start(get -> Get.start(get, disks, blob, fetchProgress)), fetchProgress::bytes);
     }
 
     /** Puts take turns, so each moves for as long as any does. */

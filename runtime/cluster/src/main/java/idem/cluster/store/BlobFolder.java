@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * uploads/NUMBER             being written, or spare; never read
- * copies/SHA256              a lasting blob
+ * copies/SHA256              a durable blob
  * copies/SHA256_RUN_EPOCH    a layer of a checkpoint
  * </pre>
  *
@@ -51,21 +51,21 @@ public final class BlobFolder implements Volume {
     /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
 
-    private record Copy(String sha256, Shelf shelf) {}
+    private record Copy(String sha256, RetentionClass shelf) {}
 
-    private final Drafts drafts;
+    private final TemporaryFiles drafts;
     private final Path copies;
-    private final Map<String, Set<Shelf>> shelves = new HashMap<>();
-    /** When each lasting blob was written, held or found. A file's own time would move against a clock that is set. */
+    private final Map<String, Set<RetentionClass>> shelves = new HashMap<>();
+    /** When each durable blob was written, held or found. A file's own time would move against a clock that is set. */
     private final NavigableMap<String, Long> writtenMs = new ConcurrentSkipListMap<>();
 
-    /** When each lasting blob was last read back whole, if this process has done so. */
+    /** When each durable blob was last read back whole, if this process has done so. */
     private final Map<String, Long> readBackMs = new ConcurrentHashMap<>();
 
-    /** The lasting blobs that gave an error. They are kept, since it may pass, but count for nothing until it has. */
+    /** The durable blobs that gave an error. They are kept, since it may pass, but count for nothing until it has. */
     private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
 
-    /** The lasting blobs that are in place, but whose names may not have been synced. */
+    /** The durable blobs that are in place, but whose names may not have been synced. */
     private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
 
     private final LongSupplier nanoClock;
@@ -86,7 +86,7 @@ public final class BlobFolder implements Volume {
         this.nanoClock = nanoClock;
         Path uploads = Files.createDirectories(folder.resolve(UPLOADS));
         io.allowCoreThreadTimeOut(true);
-        drafts = new Drafts(uploads, nanoClock);
+        drafts = new TemporaryFiles(uploads, nanoClock);
         copies = Files.createDirectories(folder.resolve(COPIES));
         sync(copies);
         sync(folder);
@@ -100,8 +100,8 @@ public final class BlobFolder implements Volume {
                 index(new Copy(
                         name.group(1),
                         name.group(2) == null
-                                ? new Shelf.Lasting()
-                                : new Shelf.Checkpoint(
+                                ? new RetentionClass.Durable()
+                                : new RetentionClass.Checkpoint(
                                         Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)))));
             }
         }
@@ -173,7 +173,7 @@ public final class BlobFolder implements Volume {
 
     @Override
     public boolean hold(String sha256, long readWithinMs) throws IOException {
-        Copy copy = new Copy(sha256, new Shelf.Lasting());
+        Copy copy = new Copy(sha256, new RetentionClass.Durable());
         synchronized (this) {
             // A stamp that stayed the same would still match a survey that was made in this millisecond.
             if (writtenMs.computeIfPresent(sha256, (_, oldMs) -> Math.max(oldMs + 1, nowMs())) == null) {
@@ -189,24 +189,24 @@ public final class BlobFolder implements Volume {
 
     @Override
     public BlobAnswer.Stock stock(String after, int most) throws IOException {
-        List<LastingCopy> page = writtenMs.tailMap(after, false).entrySet().stream()
+        List<DurableCopy> page = writtenMs.tailMap(after, false).entrySet().stream()
                 .limit(most)
-                .map(stamp -> new LastingCopy(stamp.getKey(), stamp.getValue()))
+                .map(stamp -> new DurableCopy(stamp.getKey(), stamp.getValue()))
                 .toList();
-        List<LastingCopy> lasting = new ArrayList<>();
+        List<DurableCopy> durable = new ArrayList<>();
         Set<String> doubted = new HashSet<>();
-        for (LastingCopy listed : page) {
-            Path file = pathOf(new Copy(listed.sha256(), new Shelf.Lasting()));
+        for (DurableCopy listed : page) {
+            Path file = pathOf(new Copy(listed.sha256(), new RetentionClass.Durable()));
             boolean exists = Files.exists(file);
             if (exists || !Files.notExists(file)) {
-                lasting.add(listed);
+                durable.add(listed);
                 if (!exists || unreadable.contains(listed.sha256()) || unsynced.contains(listed.sha256())) {
                     doubted.add(listed.sha256());
                 }
             }
         }
         String last = page.size() < most ? null : page.getLast().sha256();
-        return new BlobAnswer.Stock(lasting, doubted, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
+        return new BlobAnswer.Stock(durable, doubted, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
     }
 
     @Override
@@ -214,7 +214,7 @@ public final class BlobFolder implements Volume {
         // What a whole epoch has not used is not needed.
         drafts.dropSpares();
         for (Copy copy : all()) {
-            if (copy.shelf instanceof Shelf.Checkpoint checkpoint
+            if (copy.shelf instanceof RetentionClass.Checkpoint checkpoint
                     && checkpoint.run() == run
                     && !retention.keeps(checkpoint.epoch(), copy.sha256)) {
                 recycle(copy);
@@ -229,8 +229,8 @@ public final class BlobFolder implements Volume {
     }
 
     @Override
-    public synchronized void dropUnlessRewritten(LastingCopy orphan) throws IOException {
-        Copy copy = new Copy(orphan.sha256(), new Shelf.Lasting());
+    public synchronized void dropUnlessRewritten(DurableCopy orphan) throws IOException {
+        Copy copy = new Copy(orphan.sha256(), new RetentionClass.Durable());
         if (Objects.equals(writtenMs.get(copy.sha256), orphan.writtenMs())) {
             drop(copy);
         }
@@ -244,11 +244,11 @@ public final class BlobFolder implements Volume {
 
     /** A checkpoint can be recomputed, so its pieces' checksums are enough, and it is not hashed again by each holder. */
     private void shelve(Path whole, Copy copy) throws IOException {
-        if (copy.shelf instanceof Shelf.Lasting && !Sha256.of(whole).equals(copy.sha256)) {
+        if (copy.shelf instanceof RetentionClass.Durable && !Sha256.of(whole).equals(copy.sha256)) {
             throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + whole);
         }
         synchronized (this) {
-            if (copy.shelf instanceof Shelf.Lasting && Files.notExists(pathOf(copy))) {
+            if (copy.shelf instanceof RetentionClass.Durable && Files.notExists(pathOf(copy))) {
                 unsynced.add(copy.sha256);
             }
             Files.move(whole, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
@@ -293,14 +293,14 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized void trust(Copy copy) {
-        if (copy.shelf instanceof Shelf.Lasting && writtenMs.containsKey(copy.sha256)) {
+        if (copy.shelf instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
             readBackMs.put(copy.sha256, nowMs());
             unreadable.remove(copy.sha256);
         }
     }
 
     private synchronized void doubt(Copy copy) {
-        if (copy.shelf instanceof Shelf.Lasting && writtenMs.containsKey(copy.sha256)) {
+        if (copy.shelf instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
             readBackMs.remove(copy.sha256);
             unreadable.add(copy.sha256);
         }
@@ -309,7 +309,8 @@ public final class BlobFolder implements Volume {
     private synchronized List<Long> checkpointedRuns() {
         return shelves.values().stream()
                 .flatMap(Set::stream)
-                .flatMap(shelf -> shelf instanceof Shelf.Checkpoint(long run, int _) ? Stream.of(run) : Stream.empty())
+                .flatMap(shelf ->
+                        shelf instanceof RetentionClass.Checkpoint(long run, int _) ? Stream.of(run) : Stream.empty())
                 .distinct()
                 .toList();
     }
@@ -328,7 +329,7 @@ public final class BlobFolder implements Volume {
 
     private synchronized void index(Copy copy) {
         shelves.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
-        if (copy.shelf instanceof Shelf.Lasting) {
+        if (copy.shelf instanceof RetentionClass.Durable) {
             writtenMs.merge(copy.sha256, nowMs(), (oldMs, nowMs) -> Math.max(oldMs + 1, nowMs));
         }
     }
@@ -345,7 +346,7 @@ public final class BlobFolder implements Volume {
 
     private synchronized void forget(Copy copy) {
         shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
-        if (copy.shelf instanceof Shelf.Lasting) {
+        if (copy.shelf instanceof RetentionClass.Durable) {
             writtenMs.remove(copy.sha256);
             readBackMs.remove(copy.sha256);
             unreadable.remove(copy.sha256);
@@ -367,8 +368,8 @@ public final class BlobFolder implements Volume {
 
     private Path pathOf(Copy copy) {
         String name = switch (copy.shelf) {
-            case Shelf.Lasting _ -> copy.sha256;
-            case Shelf.Checkpoint(long run, int epoch) -> copy.sha256 + "_" + run + "_" + epoch;
+            case RetentionClass.Durable _ -> copy.sha256;
+            case RetentionClass.Checkpoint(long run, int epoch) -> copy.sha256 + "_" + run + "_" + epoch;
         };
         if (!NAME.matcher(name).matches()) {
             throw new IllegalArgumentException("'" + copy.sha256 + "' is not a SHA-256 in hex");

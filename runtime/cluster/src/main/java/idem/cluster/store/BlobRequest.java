@@ -16,7 +16,7 @@ public sealed interface BlobRequest {
     /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. */
     record Write(
             long upload,
-            Shelf shelf,
+            RetentionClass shelf,
             String sha256,
             int size,
             int offset,
@@ -34,7 +34,7 @@ public sealed interface BlobRequest {
     record Verify(String sha256) implements BlobRequest {}
 
     /**
-     * Fetches a lasting blob from its holders, and keeps a synced copy.
+     * Fetches a durable blob from its holders, and keeps a synced copy.
      *
      * @param keepFreeBytes if positive, the disk declines a copy that would leave it less room than this
      */
@@ -44,7 +44,7 @@ public sealed interface BlobRequest {
     record ReplicateLayer(BlobRef layer) implements BlobRequest {}
 
     /**
-     * Asks which of some lasting blobs the disk holds, and has it count those as just written, so that no collection that
+     * Asks which of some durable blobs the disk holds, and has it count those as just written, so that no collection that
      * is under way takes them. It reads back each that it has not read within so many milliseconds.
      */
     record Hold(List<String> hashes, long readWithinMs) implements BlobRequest {}
@@ -52,12 +52,12 @@ public sealed interface BlobRequest {
     /** Says that the control group has recorded some results. The answer means that the disk has synced that fact. */
     record Confirm(long run, String runIdentity, List<SavedResult> results) implements BlobRequest {}
 
-    /** Lists the next page of lasting copies, in the order of their hashes. The first is after the empty string. */
+    /** Lists the next page of durable copies, in the order of their hashes. The first is after the empty string. */
     record Survey(String after) implements BlobRequest {}
 
-    /** Deletes runs' checkpoints, and lasting copies that have not been written again since they were surveyed. */
-    record Collect(List<Long> endedRuns, List<LastingCopy> orphans) implements BlobRequest {}
+    /** Deletes runs' checkpoints, and durable copies that have not been written again since they were surveyed. */
+    record Collect(List<Long> endedRuns, List<DurableCopy> orphans) implements BlobRequest {}
 
     /** Deletes copies of which other disks have enough, unless they have been written or held since they were surveyed. */
-    record Trim(List<LastingCopy> surplus) implements BlobRequest {}
+    record Trim(List<DurableCopy> surplus) implements BlobRequest {}
 }

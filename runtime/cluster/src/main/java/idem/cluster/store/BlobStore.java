@@ -33,11 +33,11 @@ public final class BlobStore implements AutoCloseable {
     private final Operations operations;
     private final Volume volume;
     private final Duration betweenLayerScrubs;
-    private final Spread spread;
+    private final BroadcastTree spread;
     private final DiskService service;
 
     private final DistinctLog log = new DistinctLog();
-    private final Turns checkpointTurns = new Turns(CHECKPOINTS_AT_ONCE);
+    private final AsyncSemaphore checkpointTurns = new AsyncSemaphore(CHECKPOINTS_AT_ONCE);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
     private final Map<Operation<BlobRef>, String> shortages = new ConcurrentHashMap<>();
 
@@ -53,7 +53,7 @@ public final class BlobStore implements AutoCloseable {
         this.disks = disks;
         this.betweenLayerScrubs = betweenLayerScrubs;
         operations = new Operations(disks.loop());
-        spread = new Spread(disks, id, operations);
+        spread = new BroadcastTree(disks, id, operations);
         service = new DiskService(id, volume, names, disks, spread, operations);
         var _ = operations.<Void>start(scrub -> new Scrubber(scrub, volume, disks.loop()));
         transport.onRequest(Service.BLOBS, service);
@@ -132,9 +132,9 @@ public final class BlobStore implements AutoCloseable {
     private final class RunBlobs implements Blobs {
         private final long run;
         private final Operations underWay = new Operations(disks.loop());
-        private final Restarts restarts = new Restarts(disks.directory());
+        private final DiskRestarts restarts = new DiskRestarts(disks.directory());
         private final LayerScrubber layers = new LayerScrubber(disks);
-        private final Headway headway = new Headway(disks.window());
+        private final FetchProgress fetchProgress = new FetchProgress(disks.window());
         /** Checkpoints whose trailing copy was never confirmed. */
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
@@ -149,7 +149,7 @@ public final class BlobStore implements AutoCloseable {
         @Override
         public CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content) {
             return underWay.start(put -> put.when(
-                    disks.loop().offload(() -> Content.of(new Shelf.Checkpoint(run, epoch), content)),
+                    disks.loop().offload(() -> Content.of(new RetentionClass.Checkpoint(run, epoch), content)),
                     hashed -> checkpointTurns.admit(put, 1, () -> {
                         Put copies = put(put, hashed);
                         var _ = copies.fullyHeld().thenAcceptBoth(put.result, this::noteCopies);
@@ -160,8 +160,8 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<BlobRef> putLasting(byte[] content) {
-            return putAtOnce(() -> Content.of(new Shelf.Lasting(), content));
+        public CompletableFuture<BlobRef> putDurable(byte[] content) {
+            return putAtOnce(() -> Content.of(new RetentionClass.Durable(), content));
         }
 
         @Override
@@ -174,8 +174,8 @@ public final class BlobStore implements AutoCloseable {
         public CompletableFuture<byte[]> get(BlobRef blob) {
             return underWay.start(get -> get.when(
                     spread.await(blob),
-                    relayed ->
-                            relayed.ifPresentOrElse(get.result::complete, () -> Get.start(get, disks, blob, headway))));
+                    relayed -> relayed.ifPresentOrElse(
+                            get.result::complete, () -> Get.start(get, disks, blob, fetchProgress))));
         }
 
         @Override
@@ -185,7 +185,7 @@ public final class BlobStore implements AutoCloseable {
 
         @Override
         public long fetchedBytes() {
-            return headway.bytes();
+            return fetchProgress.bytes();
         }
 
         @Override

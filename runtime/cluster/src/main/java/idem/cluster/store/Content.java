@@ -7,16 +7,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A blob on its way to a shelf. */
 record Content(
-        Shelf shelf, String sha256, byte[] bytes, @Nullable ResultLabel label) {
+        RetentionClass shelf,
+        String sha256,
+        byte[] bytes,
+        @Nullable ResultLabel label) {
     /** What a slowish disk needs to sync a byte: 25 MB/s. */
     private static final long SYNC_NS_PER_BYTE = 40;
 
-    static Content of(Shelf shelf, byte[] bytes) {
+    static Content of(RetentionClass shelf, byte[] bytes) {
         return new Content(shelf, Sha256.of(bytes), bytes, null);
     }
 
     static Content ofResult(ResultLabel label, byte[] bytes) {
-        return new Content(new Shelf.Lasting(), Sha256.of(bytes), bytes, label);
+        return new Content(new RetentionClass.Durable(), Sha256.of(bytes), bytes, label);
     }
 
     static byte[] pieceAt(byte[] bytes, int offset) {

@@ -24,7 +24,7 @@ public interface DiskDirectory {
     int nodeOf(int disk);
 
     /**
-     * Asks the control group where a lasting blob is now. For a checkpoint's layer it names only the copies that repair has
+     * Asks the control group where a durable blob is now. For a checkpoint's layer it names only the copies that repair has
      * added. The future fails if no leader answers.
      */
     CompletableFuture<List<Integer>> holdersOf(String sha256);

@@ -44,22 +44,22 @@ final class DiskService implements RequestHandler {
     private final Volume volume;
     private final ResultNames names;
     private final Disks disks;
-    private final Spread spread;
+    private final BroadcastTree spread;
     private final Operations operations;
-    private final Writes writes;
-    private final Turns heapForRepairs = new Turns(REPAIRS_IN_HEAP_BYTES);
+    private final PendingWrites writes;
+    private final AsyncSemaphore heapForRepairs = new AsyncSemaphore(REPAIRS_IN_HEAP_BYTES);
     private final DistinctLog log = new DistinctLog();
     /** When it last failed to store a blob, unless it has stored one since. */
     private volatile @Nullable Long refusedNs;
 
-    DiskService(int id, Volume volume, ResultNames names, Disks disks, Spread spread, Operations operations) {
+    DiskService(int id, Volume volume, ResultNames names, Disks disks, BroadcastTree spread, Operations operations) {
         this.id = id;
         this.volume = volume;
         this.names = names;
         this.disks = disks;
         this.spread = spread;
         this.operations = operations;
-        writes = new Writes(disks.loop()::nanoTime);
+        writes = new PendingWrites(disks.loop()::nanoTime);
     }
 
     @Override
@@ -69,7 +69,7 @@ final class DiskService implements RequestHandler {
                 .thenApply(Disks.ANSWERS::encode);
     }
 
-    /** See {@link Writes#overdue}. */
+    /** See {@link PendingWrites#overdue}. */
     CompletableFuture<?> overdueWrites() {
         return writes.overdue();
     }
@@ -124,9 +124,9 @@ final class DiskService implements RequestHandler {
                 change(() -> timed(0, () -> names.confirm(run, identity, results)));
             case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
-            case BlobRequest.Trim(List<LastingCopy> surplus) ->
+            case BlobRequest.Trim(List<DurableCopy> surplus) ->
                 change(() -> {
-                    for (LastingCopy copy : surplus) {
+                    for (DurableCopy copy : surplus) {
                         volume.dropUnlessRewritten(copy);
                     }
                 });
@@ -149,7 +149,7 @@ final class DiskService implements RequestHandler {
         return disks.loop()
                 .limit(fetched, Repairer.timeToCopy(blob))
                 .thenCompose(bytes -> change(() -> {
-                    Content content = new Content(new Shelf.Lasting(), blob.sha256(), bytes, null);
+                    Content content = new Content(new RetentionClass.Durable(), blob.sha256(), bytes, null);
                     for (BlobRequest.Write write :
                             content.writes(disks.loop().random().nextLong())) {
                         store(write);
@@ -160,14 +160,14 @@ final class DiskService implements RequestHandler {
 
     /** The blob keeps its room in the heap until the whole repair has ended. */
     private void fetchInTurn(Operation<byte[]> get, BlobRef blob, CompletableFuture<Void> ended) {
-        Turns.Turn room = heapForRepairs.take(Math.min(blob.size(), REPAIRS_IN_HEAP_BYTES));
+        AsyncSemaphore.Turn room = heapForRepairs.take(Math.min(blob.size(), REPAIRS_IN_HEAP_BYTES));
         var _ = ended.thenRunAsync(room::end, disks.loop());
         Loop.Timer patience = get.after(
                 REPAIR_PATIENCE,
                 () -> get.result.completeExceptionally(
                         new TimeoutException("disk " + id + " is busy with other repairs")));
         get.when(room.granted, _ -> {
-            Turns.Turn turn = disks.window().beginRepair(blob.size());
+            AsyncSemaphore.Turn turn = disks.window().beginRepair(blob.size());
             get.atEnd(turn::end);
             get.when(turn.granted, _ -> {
                 patience.cancel();
@@ -189,7 +189,7 @@ final class DiskService implements RequestHandler {
         for (long run : collect.endedRuns()) {
             volume.dropCheckpoints(run);
         }
-        for (LastingCopy orphan : collect.orphans()) {
+        for (DurableCopy orphan : collect.orphans()) {
             // A leader that was restored from a backup takes the results of later runs for garbage.
             if (!names.names(orphan.sha256())) {
                 volume.dropUnlessRewritten(orphan);
@@ -210,7 +210,7 @@ final class DiskService implements RequestHandler {
     }
 
     private void timed(long bytes, DiskStep step) throws IOException {
-        Writes.Write write = writes.begin(bytes);
+        PendingWrites.Write write = writes.begin(bytes);
         try {
             step.run();
         } finally {

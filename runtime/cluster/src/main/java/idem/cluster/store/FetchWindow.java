@@ -21,8 +21,8 @@ final class FetchWindow {
 
     private static final long FORGET_AFTER_NS = 2 * SLOWEST_NS;
 
-    private final Turns room = new Turns(FIRST_BYTES);
-    private final Turns roomForRepairs = new Turns(FIRST_BYTES);
+    private final AsyncSemaphore room = new AsyncSemaphore(FIRST_BYTES);
+    private final AsyncSemaphore roomForRepairs = new AsyncSemaphore(FIRST_BYTES);
     private final LongSupplier nanoClock;
     private int widthBytes = FIRST_BYTES;
     private long usualNs;
@@ -35,7 +35,7 @@ final class FetchWindow {
     }
 
     /** Queues for room for a piece, behind those who came earlier. */
-    Turns.Turn enter(int bytes) {
+    AsyncSemaphore.Turn enter(int bytes) {
         forgetIfStale();
         return room.take(bytes);
     }
@@ -44,7 +44,7 @@ final class FetchWindow {
      * Admits only as many repairs as can all have a piece on its way. Fetches take turns piece by piece, so a crowd of them
      * would finish together, after every one's time had run out.
      */
-    Turns.Turn beginRepair(int blobBytes) {
+    AsyncSemaphore.Turn beginRepair(int blobBytes) {
         return roomForRepairs.take(Math.min(blobBytes, BlobRequest.PIECE_BYTES));
     }
 

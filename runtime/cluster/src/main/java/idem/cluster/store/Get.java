@@ -39,7 +39,7 @@ final class Get {
     private final byte[] content;
     private final List<Integer> holders;
     private final Set<Integer> withoutCopy = new HashSet<>();
-    private Headway headway;
+    private FetchProgress fetchProgress;
     private int attempts;
 
     /** How many questions in a row the control group has not answered in time. Each gives it longer for the next. */
@@ -47,11 +47,11 @@ final class Get {
 
     private @Nullable PieceSearch current;
 
-    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, Headway headway) {
+    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress) {
         this.operation = operation;
         this.disks = disks;
         this.blob = blob;
-        this.headway = headway;
+        this.fetchProgress = fetchProgress;
         loop = disks.loop();
         content = new byte[blob.size()];
         holders = new ArrayList<>(blob.holders());
@@ -62,11 +62,11 @@ final class Get {
     }
 
     static void start(Operation<byte[]> operation, Disks disks, BlobRef blob) {
-        start(operation, disks, blob, new Headway(disks.window()));
+        start(operation, disks, blob, new FetchProgress(disks.window()));
     }
 
-    static void start(Operation<byte[]> operation, Disks disks, BlobRef blob, Headway headway) {
-        Get get = new Get(operation, disks, blob, headway);
+    static void start(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress) {
+        Get get = new Get(operation, disks, blob, fetchProgress);
         operation.atEnd(() -> Optional.ofNullable(get.current).ifPresent(search -> search.turn.end()));
         get.fetchFrom(0);
     }
@@ -86,7 +86,7 @@ final class Get {
 
     private void got(int offset, byte[] piece) {
         System.arraycopy(piece, 0, content, offset, piece.length);
-        headway.got(piece.length);
+        fetchProgress.got(piece.length);
         if (content.length - offset > BlobRequest.PIECE_BYTES) {
             fetchFrom(offset + BlobRequest.PIECE_BYTES);
         } else {
@@ -105,7 +105,7 @@ final class Get {
         Collections.rotate(holders, -1);
         if (++attempts >= holders.size()) {
             // A disk that can't delete its corrupt copy gives it for ever, and the caller must not wait on that.
-            headway = new Headway(disks.window());
+            fetchProgress = new FetchProgress(disks.window());
         }
         operation.after(Timeouts.RETRY, () -> fetchFrom(0));
     }
@@ -147,7 +147,7 @@ final class Get {
                 .exceptionally(_ -> false);
     }
 
-    /** A lasting blob may lie on a disk that no record names, such as one that has lost its identity. */
+    /** A durable blob may lie on a disk that no record names, such as one that has lost its identity. */
     private CompletableFuture<Boolean> isOnNoOtherDisk() {
         List<Disk> others = disks.directory().live().stream()
                 .filter(disk -> !holders.contains(disk.id()) && !withoutCopy.contains(disk.id()))
@@ -170,7 +170,7 @@ final class Get {
 
     /** Goes round the holders, again and again, until one gives a piece. */
     private final class PieceSearch {
-        final Turns.Turn turn;
+        final AsyncSemaphore.Turn turn;
         private final int offset;
         private final Queue<Integer> untried = new ArrayDeque<>();
         private final Set<Integer> pending = new HashSet<>();
@@ -184,7 +184,7 @@ final class Get {
 
         PieceSearch(int offset) {
             this.offset = offset;
-            turn = headway.enterWindow(Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset));
+            turn = fetchProgress.enterWindow(Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset));
         }
 
         void beginRound() {

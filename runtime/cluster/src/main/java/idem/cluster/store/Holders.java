@@ -13,7 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks disks whether they still hold lasting blobs, which also keeps those from being collected. It is thread-safe. */
+/** Asks disks whether they still hold durable blobs, which also keeps those from being collected. It is thread-safe. */
 public final class Holders {
     private final Disks disks;
 

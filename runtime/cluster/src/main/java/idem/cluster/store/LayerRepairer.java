@@ -17,14 +17,14 @@ import java.util.stream.Collectors;
  * Copies a committed checkpoint's layer again as soon as it has lost a holder. Its shard writes it anew for the next commit, but
  * while machines keep going there may be no next commit. Only the repairer's loop may call it.
  *
- * <p>The new copy goes on the lasting shelf, where no commit deletes it, and is collected from here once no checkpoint needs it.
+ * <p>The new copy goes on the durable shelf, where no commit deletes it, and is collected from here once no checkpoint needs it.
  * The ledger does not hear of it: a new leader finds it in a survey.
  */
 final class LayerRepairer {
     private static final int COPIES_AT_ONCE = 64;
 
     private final Disks disks;
-    private final Catalogue catalogue;
+    private final BlobCatalogue catalogue;
     private final Operation<?> life;
 
     /** The disks that have such a copy, by its hash. */
@@ -36,7 +36,7 @@ final class LayerRepairer {
     private final Set<String> copying = new HashSet<>();
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
-    LayerRepairer(Disks disks, Catalogue catalogue, Operation<?> life) {
+    LayerRepairer(Disks disks, BlobCatalogue catalogue, Operation<?> life) {
         this.disks = disks;
         this.catalogue = catalogue;
         this.life = life;
@@ -45,10 +45,10 @@ final class LayerRepairer {
     /**
      * Takes the surveys, and what the catalogue said after them.
      *
-     * @param lasting the hashes of the lasting blobs that must be kept
+     * @param durable the hashes of the durable blobs that must be kept
      */
-    void review(List<Surveys.Survey> surveyed, Map<String, BlobRef> layers, Set<String> lasting) {
-        surveyed.forEach(survey -> review(survey, layers.keySet(), lasting));
+    void review(List<DiskLister.Survey> surveyed, Map<String, BlobRef> layers, Set<String> durable) {
+        surveyed.forEach(survey -> review(survey, layers.keySet(), durable));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
         failures.keySet().retainAll(layers.keySet());
@@ -62,14 +62,14 @@ final class LayerRepairer {
         copyMore();
     }
 
-    private void review(Surveys.Survey survey, Set<String> layers, Set<String> lasting) {
+    private void review(DiskLister.Survey survey, Set<String> layers, Set<String> durable) {
         int disk = survey.disk().id();
-        List<LastingCopy> spent = new ArrayList<>();
-        survey.pages().stream().flatMap(page -> page.lasting().stream()).forEach(copy -> {
+        List<DurableCopy> spent = new ArrayList<>();
+        survey.pages().stream().flatMap(page -> page.durable().stream()).forEach(copy -> {
             Set<Integer> held = copies.get(copy.sha256());
             if (layers.contains(copy.sha256())) {
                 add(copies, copy.sha256(), disk);
-            } else if (held != null && held.remove(disk) && !lasting.contains(copy.sha256())) {
+            } else if (held != null && held.remove(disk) && !durable.contains(copy.sha256())) {
                 spent.add(copy);
             }
         });

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps the copies of every lasting blob that the {@link ReplicationPolicy} asks for, and collects what nothing needs. The leader runs one while it leads.
+ * Keeps the copies of every durable blob that the {@link ReplicationPolicy} asks for, and collects what nothing needs. The leader runs one while it leads.
  *
  * <p>Each round surveys a few disks, <em>then</em> reads the catalogue, and then acts. In that order, a blob that a
  * survey saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * Trimmer} drops one of the two.
  */
 public final class Repairer implements AutoCloseable {
-    private static final Shelf LASTING = new Shelf.Lasting();
+    private static final RetentionClass DURABLE = new RetentionClass.Durable();
     private static final Duration ROUND = Duration.ofMillis(500);
 
     private static final int COPIES_AT_ONCE = 32;
@@ -50,14 +50,14 @@ public final class Repairer implements AutoCloseable {
     private static final Duration SURPLUS_AGE = Duration.ofSeconds(30);
 
     private final Disks disks;
-    private final Catalogue catalogue;
+    private final BlobCatalogue catalogue;
     private final Duration orphanAge;
     private final Loop loop;
     /** Lasts until the repairer is closed. */
     private final Operation<Void> life;
 
     private final DistinctLog log = new DistinctLog();
-    private final Surveys surveys;
+    private final DiskLister surveys;
     private final Trimmer trimmer;
     private final LayerRepairer layerRepairer;
     /** For each blob, the holders that a survey found without it. */
@@ -86,17 +86,17 @@ public final class Repairer implements AutoCloseable {
     private Map<String, BlobRef> wantedBefore = Map.of();
 
     /** Starts at once, and runs until it is closed. */
-    public Repairer(Transport transport, DiskDirectory directory, Catalogue catalogue, Loop loop) {
+    public Repairer(Transport transport, DiskDirectory directory, BlobCatalogue catalogue, Loop loop) {
         this(transport, directory, catalogue, loop, ORPHAN_AGE);
     }
 
-    Repairer(Transport transport, DiskDirectory directory, Catalogue catalogue, Loop loop, Duration orphanAge) {
+    Repairer(Transport transport, DiskDirectory directory, BlobCatalogue catalogue, Loop loop, Duration orphanAge) {
         this.loop = loop;
         this.disks = new Disks(transport, directory, loop);
         this.catalogue = catalogue;
         this.orphanAge = orphanAge;
         life = new Operation<>(loop);
-        surveys = new Surveys(disks, life);
+        surveys = new DiskLister(disks, life);
         layerRepairer = new LayerRepairer(disks, catalogue, life);
         trimmer = new Trimmer(disks, catalogue, Collections.min(List.of(SURPLUS_AGE, orphanAge)));
         life.after(ROUND, this::round);
@@ -123,7 +123,7 @@ public final class Repairer implements AutoCloseable {
                 });
     }
 
-    private void review(List<Surveys.Survey> surveyed, Catalogue.Wanted wanted) {
+    private void review(List<DiskLister.Survey> surveyed, BlobCatalogue.Wanted wanted) {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
         Map<String, BlobRef> layers = new LinkedHashMap<>();
@@ -131,7 +131,7 @@ public final class Repairer implements AutoCloseable {
         Predicate<String> isKept = sha256 -> blobs.containsKey(sha256) || layers.containsKey(sha256);
         lacking.keySet().retainAll(blobs.keySet());
         unrecorded.keySet().retainAll(blobs.keySet());
-        for (Surveys.Survey survey : surveyed) {
+        for (DiskLister.Survey survey : surveyed) {
             note(survey, blobs);
             survey.pages().forEach(page -> collect(survey.disk(), page, isKept, wanted));
         }
@@ -144,7 +144,7 @@ public final class Repairer implements AutoCloseable {
         failed.retainAll(blobs.keySet());
         catalogue.lacking(lacking.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, holders -> Set.copyOf(holders.getValue()))));
-        CopyRule target = disks.policy().target(LASTING);
+        CopyRule target = disks.policy().target(DURABLE);
         unreviewed = Stream.concat(
                         blobs.values().stream()
                                 .filter(blob -> !failed.contains(blob.sha256()) && target.wantsMoreThan(sound(blob)))
@@ -173,12 +173,12 @@ public final class Repairer implements AutoCloseable {
     }
 
     /** Only a blob that was wanted before the survey began counts as lost: a newer one may simply not have arrived. */
-    private void note(Surveys.Survey survey, Map<String, BlobRef> wanted) {
+    private void note(DiskLister.Survey survey, Map<String, BlobRef> wanted) {
         int disk = survey.disk().id();
         Set<String> held = new HashSet<>();
         Set<String> doubted = new HashSet<>();
         for (BlobAnswer.Stock page : survey.pages()) {
-            page.lasting().forEach(copy -> held.add(copy.sha256()));
+            page.durable().forEach(copy -> held.add(copy.sha256()));
             doubted.addAll(page.doubted());
         }
         catalogue.surveyed(disk, survey.begunNs(), held);
@@ -202,12 +202,12 @@ public final class Repairer implements AutoCloseable {
     }
 
     /** Whoever names a blob holds it first, and a disk deletes none that has been held since it was surveyed. */
-    private void collect(Disk disk, BlobAnswer.Stock stock, Predicate<String> isKept, Catalogue.Wanted wanted) {
+    private void collect(Disk disk, BlobAnswer.Stock stock, Predicate<String> isKept, BlobCatalogue.Wanted wanted) {
         List<Long> ended = stock.checkpointedRuns().stream()
                 .filter(run -> !wanted.runningRuns().contains(run))
                 .toList();
-        Catalogue.Disposal disposal = wanted.disposal();
-        List<LastingCopy> orphans = stock.lasting().stream()
+        BlobCatalogue.Disposal disposal = wanted.disposal();
+        List<DurableCopy> orphans = stock.durable().stream()
                 .filter(copy -> !disposal.halted()
                         && !isKept.test(copy.sha256())
                         && !disposal.spared().contains(copy.sha256()))
@@ -222,7 +222,7 @@ public final class Repairer implements AutoCloseable {
     /** Finds or makes one more copy if the blob is short of one. */
     private void repair(BlobRef blob) {
         ReplicationPolicy policy = disks.policy();
-        CopyRule target = policy.target(LASTING);
+        CopyRule target = policy.target(DURABLE);
         List<Integer> sound = sound(blob);
         if (!target.wantsMoreThan(sound)) {
             return;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /**
  * Says where copies and seats go. It is a pure function of the cluster's membership, and immutable.
  *
- * <p>A lasting blob is saved on a majority of the voters, so any majority that keeps the control group going has a copy. One
+ * <p>A durable blob is saved on a majority of the voters, so any majority that keeps the control group going has a copy. One
  * more voter gets it too, so a save need not wait for the slowest, and a voter can be replaced by an empty one without the
  * blob falling below a majority. So does one machine that does not vote, for a recovery from the loss of every voter.
  *
@@ -92,19 +92,19 @@ public final class ReplicationPolicy {
     }
 
     /**
-     * Returns what must have synced a lasting blob before the ledger may name it. A drain does not look at what is saved
+     * Returns what must have synced a durable blob before the ledger may name it. A drain does not look at what is saved
      * after it began, so some of that must be on nodes that stay, as far as so many are live.
      */
     public CopyRule quorum() {
         return quorum;
     }
 
-    /** Returns what must have read back a lasting blob before a draining node that holds it may stop. */
+    /** Returns what must have read back a durable blob before a draining node that holds it may stop. */
     public CopyRule afterDrains() {
         return drained;
     }
 
-    /** Says whether some holders are all the copies that a lasting blob should have, and all live. Any other is then surplus. */
+    /** Says whether some holders are all the copies that a durable blob should have, and all live. Any other is then surplus. */
     public boolean areEnough(Collection<Integer> holders) {
         return holders.stream().allMatch(this::isLive) && target.isMetBy(holders);
     }
@@ -144,13 +144,13 @@ public final class ReplicationPolicy {
     }
 
     /** Returns what must have synced a blob before its put completes. */
-    CopyRule quorum(Shelf shelf) {
-        return shelf instanceof Shelf.Checkpoint ? checkpointQuorum : quorum;
+    CopyRule quorum(RetentionClass shelf) {
+        return shelf instanceof RetentionClass.Checkpoint ? checkpointQuorum : quorum;
     }
 
-    /** Returns the copies that a put aims for, and that repair keeps of a lasting blob. */
-    CopyRule target(Shelf shelf) {
-        return shelf instanceof Shelf.Checkpoint ? checkpointTarget : target;
+    /** Returns the copies that a put aims for, and that repair keeps of a durable blob. */
+    CopyRule target(RetentionClass shelf) {
+        return shelf instanceof RetentionClass.Checkpoint ? checkpointTarget : target;
     }
 
     CopyRule checkpointTarget() {
@@ -166,7 +166,7 @@ public final class ReplicationPolicy {
         return target.additions(List.of(), latestFirst).stream().map(Disk::id).toList();
     }
 
-    /** Returns how many copies of a lasting blob are made when all goes well. */
+    /** Returns how many copies of a durable blob are made when all goes well. */
     int mostCopies() {
         return mostCopies;
     }

@@ -11,7 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Slowly reads a disk's lasting blobs and drops the corrupt ones. The leader's next survey then misses and repairs them. */
+/** Slowly reads a disk's durable blobs and drops the corrupt ones. The leader's next survey then misses and repairs them. */
 final class Scrubber {
     static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
     /** Resting this many times as long as a check took keeps scrubbing to about 2% of a thread. */
@@ -37,37 +37,37 @@ final class Scrubber {
     }
 
     private void pass(int restFactor) {
-        CompletableFuture<List<LastingCopy>> listed = Tasks.call(this::list, volume.io())
+        CompletableFuture<List<DurableCopy>> listed = Tasks.call(this::list, volume.io())
                 .exceptionally(e -> {
                     log.report("a check of this node's blobs was cut short: " + e);
                     return List.of();
                 });
         operation.when(listed, copies -> {
             // In a fixed order, a node that is restarted often would never get to the last ones.
-            List<LastingCopy> shuffled = new ArrayList<>(copies);
+            List<DurableCopy> shuffled = new ArrayList<>(copies);
             Collections.shuffle(shuffled, loop.random());
             checkNext(shuffled.iterator(), restFactor);
         });
     }
 
-    private List<LastingCopy> list() throws IOException {
+    private List<DurableCopy> list() throws IOException {
         volume.dropAbandonedUploads();
-        return volume.stock().lasting();
+        return volume.stock().durable();
     }
 
-    private void checkNext(Iterator<LastingCopy> copies, int restFactor) {
+    private void checkNext(Iterator<DurableCopy> copies, int restFactor) {
         if (!copies.hasNext()) {
             operation.after(BETWEEN_PASSES, () -> pass(REST_FACTOR));
             return;
         }
-        LastingCopy copy = copies.next();
+        DurableCopy copy = copies.next();
         operation.when(
                 Tasks.call(() -> verify(copy), volume.io()).exceptionally(_ -> 0L),
                 tookNs -> operation.after(restAfter(tookNs, restFactor), () -> checkNext(copies, restFactor)));
     }
 
     /** Returns how long it took. */
-    private long verify(LastingCopy copy) {
+    private long verify(DurableCopy copy) {
         long startNs = loop.nanoTime();
         try {
             volume.verify(copy.sha256());

@@ -32,22 +32,22 @@ final class Trimmer {
     private static final Duration READ_WITHIN = Duration.ofSeconds(10);
 
     /** A copy, and the other holders of its blob that are enough without it. */
-    private record Surplus(LastingCopy copy, BlobRef kept) {}
+    private record Surplus(DurableCopy copy, BlobRef kept) {}
 
     private final Disks disks;
-    private final Catalogue catalogue;
+    private final BlobCatalogue catalogue;
     private final Duration leastAge;
     private boolean busy;
 
     /** @param leastAge for how long a copy must have been left alone, which spares those that are about to be named */
-    Trimmer(Disks disks, Catalogue catalogue, Duration leastAge) {
+    Trimmer(Disks disks, BlobCatalogue catalogue, Duration leastAge) {
         this.disks = disks;
         this.catalogue = catalogue;
         this.leastAge = leastAge;
     }
 
     /** @param soundHolders gives the live holders on record that have a blob, or none if it is not wanted */
-    void trim(Surveys.Survey survey, Map<String, BlobRef> wanted, Function<BlobRef, List<Integer>> soundHolders) {
+    void trim(DiskLister.Survey survey, Map<String, BlobRef> wanted, Function<BlobRef, List<Integer>> soundHolders) {
         List<Surplus> batch = busy ? List.of() : surplusIn(survey, wanted, soundHolders);
         if (!batch.isEmpty()) {
             busy = true;
@@ -58,13 +58,13 @@ final class Trimmer {
     }
 
     private List<Surplus> surplusIn(
-            Surveys.Survey survey, Map<String, BlobRef> wanted, Function<BlobRef, List<Integer>> soundHolders) {
+            DiskLister.Survey survey, Map<String, BlobRef> wanted, Function<BlobRef, List<Integer>> soundHolders) {
         ReplicationPolicy policy = disks.policy();
         Map<List<Integer>, List<Integer>> keptBySound = new HashMap<>();
         List<Surplus> batch = new ArrayList<>();
         long bytes = 0;
         for (BlobAnswer.Stock page : survey.pages()) {
-            for (LastingCopy copy : page.lasting()) {
+            for (DurableCopy copy : page.durable()) {
                 BlobRef blob = wanted.get(copy.sha256());
                 if (blob == null || page.nowMs() - copy.writtenMs() < leastAge.toMillis()) {
                     continue;

@@ -62,7 +62,7 @@ final class Upload {
     }
 
     private void sendNext() {
-        if (content.shelf() instanceof Shelf.Checkpoint && disks.pacesCheckpoints()) {
+        if (content.shelf() instanceof RetentionClass.Checkpoint && disks.pacesCheckpoints()) {
             queued = true;
             disks.uploadWindow(disk).enter(this::send);
         } else {

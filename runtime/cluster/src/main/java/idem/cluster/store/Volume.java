@@ -21,10 +21,10 @@ public interface Volume extends AutoCloseable {
     /** Drops the corrupt copies of a blob, and says whether a sound one is left. */
     boolean verify(String sha256) throws IOException;
 
-    /** Says whether there is a sound lasting copy, as {@link BlobRequest.Hold} asks. */
+    /** Says whether there is a sound durable copy, as {@link BlobRequest.Hold} asks. */
     boolean hold(String sha256, long readWithinMs) throws IOException;
 
-    /** Lists {@code most} of the lasting copies at most, of those whose hashes follow {@code after}. */
+    /** Lists {@code most} of the durable copies at most, of those whose hashes follow {@code after}. */
     BlobAnswer.Stock stock(String after, int most) throws IOException;
 
     default BlobAnswer.Stock stock() throws IOException {
@@ -35,7 +35,7 @@ public interface Volume extends AutoCloseable {
 
     void dropCheckpoints(long run) throws IOException;
 
-    void dropUnlessRewritten(LastingCopy orphan) throws IOException;
+    void dropUnlessRewritten(DurableCopy orphan) throws IOException;
 
     void dropAbandonedUploads() throws IOException;
 

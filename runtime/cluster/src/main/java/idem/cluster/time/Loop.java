@@ -47,6 +47,6 @@ public interface Loop extends Executor, AutoCloseable {
 
     /** Runs a task again and again, for as long as the process lives, even if it throws. */
     default void every(Supplier<Duration> gap, Runnable task) {
-        new Repetition(this, gap, task).schedule();
+        new RepeatingTask(this, gap, task).schedule();
     }
 }

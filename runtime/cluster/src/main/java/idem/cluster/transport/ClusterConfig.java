@@ -27,7 +27,7 @@ public record ClusterConfig(
         List<Address> founders,
         @Nullable Credentials credentials,
         int directUpTo,
-        Era era,
+        ClusterGeneration era,
         @Nullable Path folder) {
     public static final int USUAL_DIRECT_UP_TO = 48;
 
@@ -41,7 +41,7 @@ public record ClusterConfig(
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
-        this(id, founders, credentials, directUpTo, Era.FIRST, null);
+        this(id, founders, credentials, directUpTo, ClusterGeneration.FIRST, null);
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials) {
@@ -67,10 +67,15 @@ public record ClusterConfig(
         if (!Files.isDirectory(folder)) {
             Secrets.createPrivateFolder(folder);
         }
-        FoundingRight.grant(folder);
+        BootstrapToken.grant(folder);
         boolean secured = tls || !founders.stream().allMatch(Address::isLoopback);
         config = new ClusterConfig(
-                config.id, founders, secured ? Credentials.create(folder) : null, directUpTo, Era.FIRST, folder);
+                config.id,
+                founders,
+                secured ? Credentials.create(folder) : null,
+                directUpTo,
+                ClusterGeneration.FIRST,
+                folder);
         Secrets.write(
                 folder.resolve(FILE),
                 "id=" + config.id + "\nfounders=" + listOf(founders) + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
@@ -87,7 +92,7 @@ public record ClusterConfig(
     }
 
     /** Notes a recovery, unless a later one is. Clients then pass over the nodes that have not followed it, and nodes follow it as they start. */
-    public static void enter(Path folder, Era era) throws IOException {
+    public static void enter(Path folder, ClusterGeneration era) throws IOException {
         if (era.isAfter(load(folder).era)) {
             append(folder, "era=" + era);
         }
@@ -121,7 +126,8 @@ public record ClusterConfig(
                     required(values, "tls").equals("false") || !withCredentials ? null : Credentials.load(folder),
                     Integer.parseInt(values.getProperty("directUpTo", "" + USUAL_DIRECT_UP_TO)
                             .strip()),
-                    Era.parse(values.getProperty("era", Era.FIRST.toString()).strip()),
+                    ClusterGeneration.parse(values.getProperty("era", ClusterGeneration.FIRST.toString())
+                            .strip()),
                     folder);
         } catch (IllegalArgumentException e) {
             throw new IOException(
@@ -130,7 +136,7 @@ public record ClusterConfig(
         }
     }
 
-    public ClusterConfig in(Era other) {
+    public ClusterConfig in(ClusterGeneration other) {
         return new ClusterConfig(id, founders, credentials, directUpTo, other, folder);
     }
 

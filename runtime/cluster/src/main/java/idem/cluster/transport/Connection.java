@@ -36,7 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final SendQueue queue;
     private final FrameReader reader = new FrameReader();
     private final PendingCalls calls;
-    private final Idleness idleness;
+    private final IdleTimeout idleTimeout;
     private final AtomicBoolean drainPending = new AtomicBoolean();
 
     private volatile @Nullable Route route;
@@ -55,7 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.challenge = links.newChallenge(dialled);
         this.queue = queue;
         this.calls = new PendingCalls(links.loop());
-        this.idleness = new Idleness(dialled);
+        this.idleTimeout = new IdleTimeout(dialled);
     }
 
     /** Returns null if the other end is a client, or is yet to say. */
@@ -141,7 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Is called at each sweep. */
     void closeIfIdle() {
         onLoop(() -> {
-            if (idleness.sweep(calls)) {
+            if (idleTimeout.sweep(calls)) {
                 fail(new IOException("the connection was idle"));
             }
         });
@@ -182,7 +182,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (!isCutOff()) {
                 links.counters().bytesReceived.add(in.readableBytes());
-                idleness.bytesCame();
+                idleTimeout.bytesCame();
                 if (tally != null) {
                     tally.addAndGet(in.readableBytes());
                 }
@@ -324,7 +324,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (frame.envelope() != null && (from.address() == null || links.self().address() == null)) {
             throw new ProtocolException("a routed frame came to or from a client");
         }
-        idleness.frameCame();
+        idleTimeout.frameCame();
         links.receiver().receive(from, frame, calls, this::send);
     }
 

@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tentative whether the node has yet to join a control group in its era, which may then never have had one
  */
-record Hello(String cluster, String jdk, String build, String data, Lane lane, Peer peer, Era era, boolean tentative) {
+record Hello(
+        String cluster,
+        String jdk,
+        String build,
+        String data,
+        Lane lane,
+        Peer peer,
+        ClusterGeneration era,
+        boolean tentative) {
     static final int MAX_BYTES = 1024;
 
     /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
@@ -29,7 +37,7 @@ record Hello(String cluster, String jdk, String build, String data, Lane lane, P
     /** The data share the build's line, so that a build that does not know of them can still say what is wrong. */
     private static final String WITH = " with ";
 
-    Hello(String cluster, String jdk, String build, Lane lane, Peer peer, Era era) {
+    Hello(String cluster, String jdk, String build, Lane lane, Peer peer, ClusterGeneration era) {
         this(cluster, jdk, build, Build.DATA, lane, peer, era, false);
     }
 
@@ -48,7 +56,14 @@ record Hello(String cluster, String jdk, String build, String data, Lane lane, P
             String[] build = lines[2].split(WITH, 2);
             String data = build.length == 2 ? build[1] : "";
             return new Hello(
-                    lines[0], lines[1], build[0], data, Lane.valueOf(lines[3]), peer, Era.parse(lines[6]), tentative);
+                    lines[0],
+                    lines[1],
+                    build[0],
+                    data,
+                    Lane.valueOf(lines[3]),
+                    peer,
+                    ClusterGeneration.parse(lines[6]),
+                    tentative);
         } catch (IllegalArgumentException e) {
             throw new ProtocolException("a greeting is malformed");
         }
@@ -60,7 +75,7 @@ record Hello(String cluster, String jdk, String build, String data, Lane lane, P
 
     /** No node is in an era before the first, so nobody needs to be told of that one. */
     Hello asTentative() {
-        return new Hello(cluster, jdk, build, data, lane, peer, era, !era.equals(Era.FIRST));
+        return new Hello(cluster, jdk, build, data, lane, peer, era, !era.equals(ClusterGeneration.FIRST));
     }
 
     Frame toFrame() {

@@ -9,5 +9,5 @@ public interface LinkListener {
     default void refused(Address peer) {}
 
     /** A node of another era has greeted this one, and was turned away. */
-    default void met(Era other) {}
+    default void met(ClusterGeneration other) {}
 }

@@ -25,7 +25,7 @@ public interface Links extends AutoCloseable {
         void refused(Address peer);
 
         /** A node of another era has greeted this one, and was turned away. */
-        void met(Era other);
+        void met(ClusterGeneration other);
     }
 
     Peer self();

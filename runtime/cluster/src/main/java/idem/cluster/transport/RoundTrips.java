@@ -40,7 +40,7 @@ public final class RoundTrips {
     }
 
     private final Map<Key, Delay> delays = new ConcurrentHashMap<>();
-    private final Stalls stalls = new Stalls();
+    private final StarvationDetector stalls = new StarvationDetector();
     private final @Nullable Address self;
     private final LongSupplier nanoClock;
 
@@ -53,7 +53,7 @@ public final class RoundTrips {
         this.nanoClock = nanoClock;
     }
 
-    /** Returns the time to add to any wait that depends on the control group's calls, whomever they go to. This process's own {@link Stalls} count too. */
+    /** Returns the time to add to any wait that depends on the control group's calls, whomever they go to. This process's own {@link StarvationDetector} count too. */
     public Duration allowance() {
         stalls.forgetOld(nanoClock.getAsLong());
         return Duration.ofNanos(delays.keySet().stream()

@@ -39,7 +39,7 @@ final class TcpLinks implements Links {
     private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
     private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
-    private final Strangers strangers = new Strangers();
+    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
     private final Map<Address, Tally> tallies = new ConcurrentHashMap<>();
 
     private volatile @Nullable Receiver receiver;
@@ -63,7 +63,7 @@ final class TcpLinks implements Links {
     /** Opens a node's port. */
     void listen(Address address, BooleanSupplier hasJoined) throws IOException {
         joined = hasJoined;
-        strangers.fitToProcess();
+        unauthenticated.fitToProcess();
         sockets.listen(address, this::accept);
         loop.every(() -> IDLE_SWEEP, this::closeIdle);
     }
@@ -175,7 +175,7 @@ final class TcpLinks implements Links {
 
     /** Adopts a connection whose caller has greeted us. */
     void accepted(Connection connection, Peer caller) {
-        strangers.remove(connection);
+        unauthenticated.remove(connection);
         Route route = connection.route();
         if (route == null) {
             return;
@@ -190,7 +190,7 @@ final class TcpLinks implements Links {
     }
 
     void lost(Connection connection, IOException cause, IOException located) {
-        strangers.remove(connection);
+        unauthenticated.remove(connection);
         open.remove(connection);
         Route route = connection.route();
         boolean wasEstablished = connection.peer() != null;
@@ -270,7 +270,7 @@ final class TcpLinks implements Links {
 
     private Connection accept(EventLoop thread) {
         Connection connection = create(thread, null);
-        strangers.add(connection);
+        unauthenticated.add(connection);
         if (isolated) {
             connection.reset(ISOLATED);
         }

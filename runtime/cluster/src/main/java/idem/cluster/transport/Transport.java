@@ -26,26 +26,26 @@ public final class Transport implements AutoCloseable {
     private static final int DETOURS_IN_TROUBLE = 4;
 
     private final Peer self;
-    private final Era era;
+    private final ClusterGeneration era;
     private final Links links;
     private final Loop loop;
     private final Handlers handlers = new Handlers();
-    private final Inflow inflow;
+    private final InboundMonitor inflow;
     private final RoundTrips roundTrips;
-    private final GoBetweens goBetweens = new GoBetweens();
+    private final RaftRelays raftRelays = new RaftRelays();
     /** Null at a client, which reaches every node directly. */
     private final @Nullable Router router;
 
     public Transport(Links links) {
-        this(links, Era.FIRST);
+        this(links, ClusterGeneration.FIRST);
     }
 
-    private Transport(Links links, Era era) {
+    private Transport(Links links, ClusterGeneration era) {
         this.era = era;
         this.links = links;
         self = links.self();
         loop = links.loop();
-        inflow = new Inflow(links.counters().bytesReceived::sum, loop);
+        inflow = new InboundMonitor(links.counters().bytesReceived::sum, loop);
         roundTrips = new RoundTrips(self.address(), loop::nanoTime);
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
@@ -124,7 +124,7 @@ public final class Transport implements AutoCloseable {
         return loop;
     }
 
-    public Era era() {
+    public ClusterGeneration era() {
         return era;
     }
 
@@ -245,8 +245,8 @@ public final class Transport implements AutoCloseable {
         return roundTrips;
     }
 
-    public GoBetweens goBetweens() {
-        return goBetweens;
+    public RaftRelays goBetweens() {
+        return raftRelays;
     }
 
     /** Says whether so much has lately been arriving that any one answer may be waiting behind it. */
@@ -310,7 +310,7 @@ public final class Transport implements AutoCloseable {
         }
 
         @Override
-        public void met(Era other) {
+        public void met(ClusterGeneration other) {
             handlers.met(other);
         }
     }

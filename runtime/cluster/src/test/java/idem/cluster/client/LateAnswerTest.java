@@ -39,7 +39,7 @@ class LateAnswerTest {
                 first.complete(new Reply.Done());
                 return new CompletableFuture<>();
             });
-            var line = new LeaderLine(config, new Calls(client), client.loop(), Duration.ofSeconds(30));
+            var line = new LeaderClient(config, new Calls(client), client.loop(), Duration.ofSeconds(30));
 
             assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
         }
@@ -64,7 +64,7 @@ class LateAnswerTest {
                 }
                 return CompletableFuture.completedFuture(new Reply.Redirect(new Leader(1, address)));
             });
-            var line = new LeaderLine(config, new Calls(client), client.loop(), patience);
+            var line = new LeaderClient(config, new Calls(client), client.loop(), patience);
 
             assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
         }
@@ -81,7 +81,7 @@ class LateAnswerTest {
                     .serve(request -> !(request instanceof Request.SkipRuns)
                             ? CompletableFuture.completedFuture(new Reply.Redirect(new Leader(1, address)))
                             : new CompletableFuture<Reply>().completeOnTimeout(new Reply.Done(), 6, TimeUnit.SECONDS));
-            var line = new LeaderLine(config, new Calls(client), client.loop(), Duration.ofSeconds(1));
+            var line = new LeaderClient(config, new Calls(client), client.loop(), Duration.ofSeconds(1));
 
             assertThat(IntStream.range(0, 10)
                             .anyMatch(_ ->

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.Account;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.ledger.Standing;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -22,7 +22,7 @@ import idem.cluster.store.BlobFolder;
 import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import idem.engine.run.Phase;
@@ -72,7 +72,15 @@ class StoringAgainTest {
         var config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
         Address address = config.founders().getFirst();
         var node = new NodeRecord(
-                0, 0, 0, new Applicant(1, "", address, "only", 1), Standing.LIVE, false, 0, Account.OPEN, 1);
+                0,
+                0,
+                0,
+                new NodeIdentity(1, "", address, "only", 1),
+                NodeState.LIVE,
+                false,
+                0,
+                DiskReconciliation.OPEN,
+                1);
         var directory = new Directory(_ -> new CompletableFuture<>());
         directory.update(List.of(node));
         try (var transport = Transport.listen(config, address, 1, false);
@@ -94,7 +102,7 @@ class StoringAgainTest {
         return switch (request) {
             case Request.Status _ ->
                 new Reply.Status(new ClusterStatus(
-                        Era.FIRST,
+                        ClusterGeneration.FIRST,
                         leader,
                         List.of(node),
                         List.of(node.address()),

@@ -2,7 +2,7 @@ package idem.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.util.List;
@@ -14,8 +14,8 @@ class FoundingSeatsTest {
     @ParameterizedTest
     @CsvSource({"a:1 a:2 a:3 b:1 c:1, a:1 b:1 c:1", "a:1 a:2 a:3, a:1 a:2 a:3"})
     void noHostHasTwoUnlessItIsTheOnlyOne(String founders, String voters) {
-        assertThat(Seat.founding(new ClusterConfig("id", addresses(founders), null)))
-                .extracting(Seat::address)
+        assertThat(VoterId.founding(new ClusterConfig("id", addresses(founders), null)))
+                .extracting(VoterId::address)
                 .isEqualTo(addresses(voters));
     }
 

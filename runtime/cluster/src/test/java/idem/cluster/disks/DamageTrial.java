@@ -34,7 +34,7 @@ final class DamageTrial implements AutoCloseable {
         ON_ALL
     }
 
-    private static final String LASTING_COPY = "/data/blobs/copies/HASH";
+    private static final String DURABLE_COPY = "/data/blobs/copies/HASH";
 
     private final Site site = new Site(3, this::watch);
     private final CountDownLatch checkpointed = new CountDownLatch(1);
@@ -107,7 +107,7 @@ final class DamageTrial implements AutoCloseable {
             disk.offline(() -> {
                 for (Path file : filesOn(disk)) {
                     boolean isLastCopy =
-                            extent == Extent.ON_ALL && kind.equals(LASTING_COPY) && spared.add(file.getFileName());
+                            extent == Extent.ON_ALL && kind.equals(DURABLE_COPY) && spared.add(file.getFileName());
                     if (disk.kindOf(file).equals(kind) && !isLastCopy) {
                         inflict(damage, file);
                         damaged.add(file);

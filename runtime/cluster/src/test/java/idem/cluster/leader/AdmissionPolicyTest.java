@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.leader.AdmissionPolicy.Decision;
 import idem.cluster.leader.AdmissionPolicy.Overflow;
 import idem.cluster.leader.AdmissionPolicy.Run;
-import idem.cluster.ledger.Ticket;
+import idem.cluster.ledger.QueueTicket;
 import idem.cluster.protocol.Load;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ class AdmissionPolicyTest {
     private static final long HOUR_MS = 3_600_000;
     private static final Load IDLE = new Load(1, 1);
     private static final Load BUSY = new Load(20, 100);
-    private static final Ticket SHARED = new Ticket(false, 0, true, 0);
+    private static final QueueTicket SHARED = new QueueTicket(false, 0, true, 0);
 
     @Test
     void anEmptyClusterTakesTheFirstOfTheHighestPriority() {
@@ -31,7 +31,7 @@ class AdmissionPolicyTest {
 
     @Test
     void aLightRunStartsBesideALongOneThatTakesEveryCoreAndHalfOfTheHeap() {
-        assertThat(tickets(new Load(50, 100), run(1, Ticket.ALONE, HOUR_MS), queued(2, 0)))
+        assertThat(tickets(new Load(50, 100), run(1, QueueTicket.ALONE, HOUR_MS), queued(2, 0)))
                 .isEqualTo(Map.of(1L, SHARED, 2L, SHARED));
     }
 
@@ -60,30 +60,31 @@ class AdmissionPolicyTest {
 
     @Test
     void onlyARunThatHadTheClusterToItselfFailsAtOnce() {
-        assertThat(AdmissionPolicy.decide(List.of(stopped(1, Ticket.ALONE), queued(2, 0)), null))
+        assertThat(AdmissionPolicy.decide(List.of(stopped(1, QueueTicket.ALONE), queued(2, 0)), null))
                 .isEqualTo(new Decision.Fail(1));
         // Its company has left, but may have been the cause.
-        assertThat(tickets(null, stopped(1, SHARED))).isEqualTo(Map.of(1L, new Ticket(false, 1, false, 6000)));
+        assertThat(tickets(null, stopped(1, SHARED))).isEqualTo(Map.of(1L, new QueueTicket(false, 1, false, 6000)));
     }
 
     @Test
     void theLastToComeGoesBackAndItsVariantsWaitLonger() {
-        Run variant = new Run(3, 0, "program 2", Ticket.QUEUED, 0, Overflow.NONE);
+        Run variant = new Run(3, 0, "program 2", QueueTicket.QUEUED, 0, Overflow.NONE);
         assertThat(tickets(null, running(1, HOUR_MS), stopped(2, SHARED), variant, queued(4, 0)))
-                .isEqualTo(Map.of(2L, new Ticket(true, 1, false, 6000), 3L, new Ticket(true, 0, false, 6000)));
+                .isEqualTo(
+                        Map.of(2L, new QueueTicket(true, 1, false, 6000), 3L, new QueueTicket(true, 0, false, 6000)));
     }
 
     @Test
     void anEarlierRunThatWasStoppedGoesOnAndHalfOfThoseBehindItMakeRoom() {
-        Map<Long, Ticket> tickets = tickets(
+        Map<Long, QueueTicket> tickets = tickets(
                 null, running(1, HOUR_MS), stopped(2, SHARED), running(3, 9000), running(4, 9000), running(5, 9000));
-        var evicted = new Ticket(true, 1, false, 6000);
-        assertThat(tickets).isEqualTo(Map.of(2L, new Ticket(false, 1, true, 6000), 4L, evicted, 5L, evicted));
+        var evicted = new QueueTicket(true, 1, false, 6000);
+        assertThat(tickets).isEqualTo(Map.of(2L, new QueueTicket(false, 1, true, 6000), 4L, evicted, 5L, evicted));
     }
 
     @Test
     void aHungryRunWaitsForItsTimeAndForHalfOfTheRoomAndIsPassedOnlyBehindAnEarlierRun() {
-        var hungry = new Ticket(true, 1, false, 6000);
+        var hungry = new QueueTicket(true, 1, false, 6000);
         assertThat(admitted(BUSY, running(1, HOUR_MS), run(2, hungry, 6000), queued(3, 0)))
                 .containsExactly(2L);
         assertThat(admitted(BUSY, running(1, HOUR_MS), run(2, hungry, 5999), queued(3, 0)))
@@ -115,7 +116,7 @@ class AdmissionPolicyTest {
         return runs.toArray(Run[]::new);
     }
 
-    private static Run run(long id, Ticket ticket, long sinceMs) {
+    private static Run run(long id, QueueTicket ticket, long sinceMs) {
         return new Run(id, 0, "program " + id, ticket, sinceMs, Overflow.NONE);
     }
 
@@ -124,29 +125,29 @@ class AdmissionPolicyTest {
     }
 
     private static Run queued(long id, int priority) {
-        return new Run(id, priority, "program " + id, Ticket.QUEUED, 0, Overflow.NONE);
+        return new Run(id, priority, "program " + id, QueueTicket.QUEUED, 0, Overflow.NONE);
     }
 
-    private static Run stopped(long id, Ticket ticket) {
+    private static Run stopped(long id, QueueTicket ticket) {
         return new Run(id, 0, "program " + id, ticket, 3000, Overflow.REPORTED);
     }
 
     private static Run witnessed(int attempt, long sinceMs) {
-        return new Run(2, 0, "program 2", new Ticket(true, attempt, false, 8000), sinceMs, Overflow.WITNESSED);
+        return new Run(2, 0, "program 2", new QueueTicket(true, attempt, false, 8000), sinceMs, Overflow.WITNESSED);
     }
 
     private static List<Long> admitted(@Nullable Load load, Run... runs) {
         return changes(load, runs).stream()
                 .filter(change -> change.from().queued() && !change.to().queued())
-                .map(Ticket.Change::run)
+                .map(QueueTicket.Change::run)
                 .toList();
     }
 
-    private static Map<Long, Ticket> tickets(@Nullable Load load, Run... runs) {
-        return changes(load, runs).stream().collect(Collectors.toMap(Ticket.Change::run, Ticket.Change::to));
+    private static Map<Long, QueueTicket> tickets(@Nullable Load load, Run... runs) {
+        return changes(load, runs).stream().collect(Collectors.toMap(QueueTicket.Change::run, QueueTicket.Change::to));
     }
 
-    private static List<Ticket.Change> changes(@Nullable Load load, Run... runs) {
+    private static List<QueueTicket.Change> changes(@Nullable Load load, Run... runs) {
         return ((Decision.Reissue) AdmissionPolicy.decide(List.of(runs), load)).changes();
     }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
@@ -30,7 +30,7 @@ class LedgerTest {
     void aCopyCostsLittleToRecordHoweverManyCameBefore() {
         Map<String, List<Integer>> moved =
                 IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(String::valueOf, List::of));
-        var ledger = new Ledger(0, Era.FIRST, 0, Roster.EMPTY, List.of(), moved, Pieces.NONE)
+        var ledger = new Ledger(0, ClusterGeneration.FIRST, 0, Roster.EMPTY, List.of(), moved, PartialEntries.NONE)
                 .apply(new Entry.Move("first", List.of(1)));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
@@ -72,11 +72,13 @@ class LedgerTest {
     @Test
     void aNewDiskRetiresTheOneAtItsAddressUntilThatReturns() {
         Ledger wiped = join(join(Ledger.EMPTY, 1, "a"), 2, "b");
-        assertThat(wiped.roster().disks()).map(NodeRecord::standing).containsExactly(Standing.REPLACED, Standing.LIVE);
+        assertThat(wiped.roster().disks())
+                .map(NodeRecord::standing)
+                .containsExactly(NodeState.REPLACED, NodeState.LIVE);
         Ledger restored = join(wiped, 3, "a");
         assertThat(restored.roster().disks())
                 .map(NodeRecord::standing)
-                .containsExactly(Standing.LIVE, Standing.REPLACED);
+                .containsExactly(NodeState.LIVE, NodeState.REPLACED);
         assertThat(restored.roster().changedSince(wiped.version())).hasSize(2);
         assertThat(restored.roster().changedSince(restored.version())).isEmpty();
     }
@@ -84,7 +86,7 @@ class LedgerTest {
     @Test
     void aRemovedDiskStaysOut() {
         Ledger ledger = join(join(Ledger.EMPTY, 1, "a").apply(new Entry.Remove(0)), 2, "a");
-        assertThat(ledger.roster().disks()).map(NodeRecord::standing).containsExactly(Standing.REMOVED);
+        assertThat(ledger.roster().disks()).map(NodeRecord::standing).containsExactly(NodeState.REMOVED);
     }
 
     @Test
@@ -95,8 +97,8 @@ class LedgerTest {
                 "t", new Origin("p", jar, "", jar, "25", "", 0), RunState.submitted(plan, List.of(), 1));
         Ledger ledger = Ledger.EMPTY.apply(submit).apply(submit).apply(new Entry.Move("aa", List.of(1, 2, 3)));
         assertThat(ledger.runs()).hasSize(1);
-        assertThat(ledger.lastingBlobs()).containsExactly(new BlobRef("aa", 1, List.of(0, 1, 2, 3)), jar);
-        assertThat(ledger.apply(new Entry.Advance(1, new RunCommand.Cancel())).lastingBlobs())
+        assertThat(ledger.durableBlobs()).containsExactly(new BlobRef("aa", 1, List.of(0, 1, 2, 3)), jar);
+        assertThat(ledger.apply(new Entry.Advance(1, new RunCommand.Cancel())).durableBlobs())
                 .containsExactly(jar);
     }
 
@@ -177,6 +179,6 @@ class LedgerTest {
     }
 
     private static Ledger join(Ledger ledger, long life, String folder) {
-        return ledger.apply(new Entry.Join(new Applicant(life, folder, HERE, "m", 1)));
+        return ledger.apply(new Entry.Join(new NodeIdentity(life, folder, HERE, "m", 1)));
     }
 }

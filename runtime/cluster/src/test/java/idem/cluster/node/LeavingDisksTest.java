@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.Account;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.Folders;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.ClusterStatus;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.recovery.Recovery;
@@ -233,7 +233,8 @@ class LeavingDisksTest {
             Address returned =
                     diskWithTheOnlyCopy(cluster, new RunListing(1, "forgotten", null, null, List.of(ONLY), List.of()));
             cluster.start(List.of(returned));
-            cluster.awaitStatus(status -> status.live().stream().anyMatch(node -> node.account() == Account.AHEAD));
+            cluster.awaitStatus(
+                    status -> status.live().stream().anyMatch(node -> node.account() == DiskReconciliation.AHEAD));
 
             cluster.kill(List.of(returned));
             cluster.kill(voters);
@@ -256,7 +257,7 @@ class LeavingDisksTest {
                             .nodes()
                             .getLast()
                             .account())
-                    .isEqualTo(Account.AHEAD);
+                    .isEqualTo(DiskReconciliation.AHEAD);
             cluster.kill(cluster.addresses());
             cluster.start(voters);
             cluster.awaitSettled(5);
@@ -282,10 +283,11 @@ class LeavingDisksTest {
             Address seen = cluster.newAddress();
             cluster.start(List.of(seen));
             cluster.awaitStatus(status -> status.live().size() == 6
-                    && status.live().stream().allMatch(node -> node.account() == Account.SETTLED));
+                    && status.live().stream().allMatch(node -> node.account() == DiskReconciliation.SETTLED));
             cluster.kill(List.of(seen));
             Address unseen = cluster.newAddress();
-            var joinAndStop = new Request.Join(new Applicant(1, "unseen", unseen, "unseen", 1), 0, Mark.NONE);
+            var joinAndStop =
+                    new Request.Join(new NodeIdentity(1, "unseen", unseen, "unseen", 1), 0, CommitWatermark.NONE);
             InProcessCluster.await(() -> cluster.ask(joinAndStop) instanceof Reply.Joined);
             cluster.awaitSettled(5);
 
@@ -306,7 +308,8 @@ class LeavingDisksTest {
             try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
-            cluster.awaitStatus(status -> status.live().stream().allMatch(node -> node.account() == Account.SETTLED));
+            cluster.awaitStatus(
+                    status -> status.live().stream().allMatch(node -> node.account() == DiskReconciliation.SETTLED));
             cluster.kill(List.of(unseen));
             cluster.awaitSettled(5);
             try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
@@ -329,7 +332,7 @@ class LeavingDisksTest {
             BlobRef plan;
             try (Transport transport = Transport.client(cluster.config);
                     BlobClient blobs = new BlobClient(transport, leaving)) {
-                plan = blobs.putLasting(new byte[] {1}).join();
+                plan = blobs.putDurable(new byte[] {1}).join();
             }
             var submit = new Request.Submit(
                     "late", new Origin("late", plan, "", plan, "", "", 0), RunState.submitted(plan, List.of(), 1));

@@ -18,7 +18,7 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -164,7 +164,7 @@ class LostGroupTest {
             RunStatus unseen = finish(cluster);
             cluster.kill(majority);
             cluster.start(List.of(alone));
-            Era era = recover(cluster).status().era();
+            ClusterGeneration era = recover(cluster).status().era();
             cluster.record("after");
 
             cluster.kill(List.of(alone));
@@ -173,8 +173,8 @@ class LostGroupTest {
             Path recovered = cluster.backUp(alone);
             cluster.wipe(alone);
             cluster.start(List.of(alone));
-            cluster.awaitStatus(
-                    status -> status.era().equals(Era.FIRST) && status.live().size() == 3);
+            cluster.awaitStatus(status -> status.era().equals(ClusterGeneration.FIRST)
+                    && status.live().size() == 3);
             cluster.kill(List.of(alone));
             cluster.restore(alone, recovered);
             cluster.start(List.of(alone));
@@ -195,7 +195,7 @@ class LostGroupTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             RunStatus run = finish(cluster);
             Address node = cluster.addresses().getFirst();
-            Era era = Era.FIRST.next();
+            ClusterGeneration era = ClusterGeneration.FIRST.next();
             try (Transport transport = Transport.client(cluster.config)) {
                 Calls calls = new Calls(transport);
                 for (Request step : List.of(new Request.EnterEra(era), new Request.FoundGroup(era))) {

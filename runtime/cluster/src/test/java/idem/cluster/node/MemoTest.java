@@ -2,12 +2,12 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.consensus.Lease;
-import idem.cluster.consensus.ratis.MemoFile;
+import idem.cluster.consensus.CachedHardState;
+import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,9 +60,9 @@ class MemoTest {
             cluster.kill(cluster.addresses());
             List<Address> restored = cluster.addresses().subList(0, 2);
             for (Address node : restored) {
-                var file = new MemoFile(memory, cluster.config, node, Era.FIRST);
-                Lease last = file.readLease();
-                file.write(new Lease(last.floors(), last.draw() + 1, last.renewedNs()));
+                var file = new RestartMarkerFile(memory, cluster.config, node, ClusterGeneration.FIRST);
+                CachedHardState last = file.readLease();
+                file.write(new CachedHardState(last.floors(), last.draw() + 1, last.renewedNs()));
             }
 
             startAtOnce(cluster, restored);
@@ -149,7 +149,7 @@ class MemoTest {
             cluster.setFaults(nodes.get(1), Faults.NONE.withCuts(all, all));
             InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
             // No recovery is quicker. For all that the two can tell, the third goes through one meanwhile.
-            Thread.sleep(Lease.LENGTH);
+            Thread.sleep(CachedHardState.LENGTH);
             cluster.kill(nodes.subList(2, 3));
             cluster.setFaults(nodes.get(1), Faults.NONE);
 
@@ -187,9 +187,9 @@ class MemoTest {
     /** Starts nodes as if they had only just stopped, however slow this machine is. */
     private void startAtOnce(InProcessCluster cluster, List<Address> nodes) throws IOException {
         for (Address node : nodes) {
-            var file = new MemoFile(memory, cluster.config, node, Era.FIRST);
-            Lease last = file.readLease();
-            file.write(new Lease(last.floors(), last.draw(), System.nanoTime()));
+            var file = new RestartMarkerFile(memory, cluster.config, node, ClusterGeneration.FIRST);
+            CachedHardState last = file.readLease();
+            file.write(new CachedHardState(last.floors(), last.draw(), System.nanoTime()));
             cluster.start(List.of(node));
         }
     }

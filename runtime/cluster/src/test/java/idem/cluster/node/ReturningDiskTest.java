@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.local.Folders;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FreePorts;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
@@ -38,7 +38,7 @@ class ReturningDiskTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = cluster.newAddress();
             try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
-                data.enter(Era.FIRST.next());
+                data.enter(ClusterGeneration.FIRST.next());
             }
 
             cluster.start(List.of(returning));
@@ -54,7 +54,7 @@ class ReturningDiskTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = cluster.newAddress();
             try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
-                data.enter(Era.FIRST.next());
+                data.enter(ClusterGeneration.FIRST.next());
                 data.joined(1);
             }
 
@@ -89,7 +89,7 @@ class ReturningDiskTest {
 
             cluster.start(List.of(returning));
 
-            assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
+            assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
         }
     }
 
@@ -124,7 +124,7 @@ class ReturningDiskTest {
             cluster.start(List.of(returning));
 
             if (since) {
-                assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
+                assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
             } else {
                 InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
                         && why.contains("halted"));
@@ -167,7 +167,7 @@ class ReturningDiskTest {
 
     private static void awaitRecoveredMark(Path data) {
         InProcessCluster.await(() -> MirroredFile.read(data.resolve("mark"))
-                .map(RecordCodec.of(Mark.class)::decode)
+                .map(RecordCodec.of(CommitWatermark.class)::decode)
                 .filter(mark -> mark.recovered().version() > 20)
                 .isPresent());
     }

@@ -6,16 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.MirroredFile;
-import idem.cluster.ledger.Lineage;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.local.Folders;
 import idem.cluster.protocol.Calls;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Faults;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
@@ -162,7 +162,7 @@ class SecondHistoryTest {
 
             cluster.start(later);
 
-            assertThat(cluster.awaitSettled(2).era()).isEqualTo(Era.FIRST);
+            assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
             recover(cluster, List.of());
             assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
         }
@@ -178,8 +178,8 @@ class SecondHistoryTest {
                 // Marks trail by a second. Until then the group halts, as if there had been no recovery.
                 InProcessCluster.await(() -> founders.stream()
                         .allMatch(node -> MirroredFile.read(cluster.data(node).resolve("mark"))
-                                .map(RecordCodec.of(Mark.class)::decode)
-                                .filter(mark -> !mark.recovered().equals(Lineage.Point.START))
+                                .map(RecordCodec.of(CommitWatermark.class)::decode)
+                                .filter(mark -> !mark.recovered().equals(LeaderHistory.Point.START))
                                 .isPresent()));
             }
             cluster.record("saved");
@@ -381,7 +381,8 @@ class SecondHistoryTest {
     @Test
     void aClientThatKnowsOfARecoveryIsNotServedByANodeThatDoesNot() throws IOException {
         try (var cluster = new InProcessCluster(root, 1);
-                var client = ClusterClient.connect(cluster.config.in(Era.FIRST.next()), Duration.ofSeconds(1))) {
+                var client = ClusterClient.connect(
+                        cluster.config.in(ClusterGeneration.FIRST.next()), Duration.ofSeconds(1))) {
             assertThatThrownBy(client::status).hasMessageContaining("has not followed the recovery");
         }
     }

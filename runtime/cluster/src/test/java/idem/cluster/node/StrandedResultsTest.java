@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.local.Folders;
-import idem.cluster.protocol.Mark;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -155,8 +155,8 @@ class StrandedResultsTest {
             cluster.start(List.of(first));
             InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet);
             Path voter = cluster.data(cluster.addresses().getFirst());
-            var join =
-                    new Request.Join(new Applicant(1, "second", second, "second", 1), 0, markOf(cluster.data(first)));
+            var join = new Request.Join(
+                    new NodeIdentity(1, "second", second, "second", 1), 0, markOf(cluster.data(first)));
             InProcessCluster.await(() -> cluster.ask(join) instanceof Reply.NotYet);
 
             try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
@@ -311,9 +311,9 @@ class StrandedResultsTest {
         return markOf(data).draw();
     }
 
-    private static Mark markOf(Path data) {
+    private static CommitWatermark markOf(Path data) {
         return MirroredFile.read(data.resolve("mark"))
-                .map(RecordCodec.of(Mark.class)::decode)
+                .map(RecordCodec.of(CommitWatermark.class)::decode)
                 .orElseThrow();
     }
 

@@ -2,10 +2,10 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.ledger.Applicant;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.IndexSummary;
-import idem.cluster.protocol.Mark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
@@ -26,7 +26,7 @@ class TakenAddressTest {
     void aProcessThatWasReplacedDoesNotReplaceItsSuccessorInTurn() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             Address address = cluster.addresses().getLast();
-            Applicant earlier = cluster.client.status().live().stream()
+            NodeIdentity earlier = cluster.client.status().live().stream()
                     .map(NodeRecord::who)
                     .filter(who -> who.address().equals(address))
                     .findAny()
@@ -38,7 +38,7 @@ class TakenAddressTest {
                     && status.live().size() == 3
                     && status.live().stream().noneMatch(node -> node.who().equals(earlier)));
 
-            var join = new Request.Join(earlier, 0, Mark.NONE, Set.of(), IndexSummary.EMPTY);
+            var join = new Request.Join(earlier, 0, CommitWatermark.NONE, Set.of(), IndexSummary.EMPTY);
             var reply = new AtomicReference<Reply>();
             InProcessCluster.await(() -> reply.updateAndGet(_ -> cluster.ask(join)) instanceof Reply.Refused
                     || reply.get() instanceof Reply.Joined);

@@ -8,7 +8,7 @@ import idem.cluster.store.ResultLabel;
 import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +85,7 @@ class UnreadableFilesTest {
     @Test
     void anEraThatCannotBeReadIsNotTakenForTheFirst() throws IOException {
         try (var data = new DataFolder(root, CONFIG)) {
-            data.enter(Era.FIRST.next());
+            data.enter(ClusterGeneration.FIRST.next());
             spoil(root.resolve("era"));
             spoil(root.resolve("era.mirror"));
 

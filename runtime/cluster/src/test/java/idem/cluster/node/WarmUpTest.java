@@ -75,7 +75,7 @@ class WarmUpTest {
         while (wanted
                 != Thread.getAllStackTraces().values().stream()
                         .flatMap(Arrays::stream)
-                        .anyMatch(frame -> frame.getClassName().equals(Rehearsal.class.getName()))) {
+                        .anyMatch(frame -> frame.getClassName().equals(WarmUpRun.class.getName()))) {
             TimeUnit.MILLISECONDS.sleep(50);
         }
     }

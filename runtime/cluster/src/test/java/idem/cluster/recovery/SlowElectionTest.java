@@ -11,7 +11,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -50,12 +50,13 @@ class SlowElectionTest {
         return switch (request) {
             case Request.Inventory _ ->
                 new Reply.Inventory(
-                        new Reply.Whereabouts(Era.FIRST, 0), new DiskContents(List.of(), Set.of(), List.of()));
+                        new Reply.Whereabouts(ClusterGeneration.FIRST, 0),
+                        new DiskContents(List.of(), Set.of(), List.of()));
             case Request.Allowance _ -> new Reply.Allowance(ALLOWANCE.toMillis());
             case Request.WhoLeads _ -> new Reply.Redirect(isElected() ? leader : null);
             case Request.Status _ ->
                 new Reply.Status(new ClusterStatus(
-                        Era.FIRST,
+                        ClusterGeneration.FIRST,
                         leader,
                         List.of(),
                         List.of(self),

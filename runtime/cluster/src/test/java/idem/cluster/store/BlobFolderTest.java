@@ -68,16 +68,16 @@ class BlobFolderTest {
     /** Or a submission that is being stored would be collected as an orphan when the clock is set forward. */
     @Test
     void aBlobDoesNotAgeByTheTimeOfDay() throws IOException {
-        Content blob = Content.of(new Shelf.Lasting(), bytes(100));
+        Content blob = Content.of(new RetentionClass.Durable(), bytes(100));
         folder.write(blob.writes(1).iterator().next());
         Files.setLastModifiedTime(root.resolve("copies").resolve(blob.sha256()), FileTime.fromMillis(1));
 
         BlobAnswer.Stock stock = folder.stock();
-        assertThat(stock.nowMs() - stock.lasting().getFirst().writtenMs()).isBetween(0L, 60_000L);
+        assertThat(stock.nowMs() - stock.durable().getFirst().writtenMs()).isBetween(0L, 60_000L);
     }
 
     private static Content layer(int epoch, int size) {
-        return Content.of(new Shelf.Checkpoint(RUN, epoch), bytes(size));
+        return Content.of(new RetentionClass.Checkpoint(RUN, epoch), bytes(size));
     }
 
     private String[] filesIn(String name) {

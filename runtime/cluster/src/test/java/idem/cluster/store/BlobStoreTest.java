@@ -67,7 +67,7 @@ class BlobStoreTest {
         shelves.pause(1);
         shelves.stop(2);
         shelves.pause(3);
-        BlobRef blob = blobs.putLasting(bytes(100)).get(20, TimeUnit.SECONDS);
+        BlobRef blob = blobs.putDurable(bytes(100)).get(20, TimeUnit.SECONDS);
         assertThat(shelves.disksWith(blob)).hasSizeGreaterThanOrEqualTo(2).doesNotContain(1, 2, 3);
         assertThat(blobs.get(new BlobRef(blob.sha256(), 100, List.of(1, 2, 3, 4, 5)))
                         .get(20, TimeUnit.SECONDS))
@@ -99,7 +99,7 @@ class BlobStoreTest {
         Blobs blobs = start(Shelves.machines(4));
         List<BlobRef> parts = new ArrayList<>();
         for (int part = 0; part < 12; part++) {
-            parts.add(blobs.putLasting(bytes(BlobRequest.PIECE_BYTES - part)).get());
+            parts.add(blobs.putDurable(bytes(BlobRequest.PIECE_BYTES - part)).get());
         }
         eventually(() -> parts.stream().allMatch(part -> shelves.disksWith(part).size() >= 3));
         List<Integer> holders = List.of(1, 2, 3);
@@ -118,7 +118,7 @@ class BlobStoreTest {
     void anotherRunsFetchesAreNoHeadwayForOneWhoseHoldersAreOutOfReach() throws Exception {
         Blobs stuck = start(Shelves.machines(3));
         Blobs other = shelves.store(0).forRun(2);
-        BlobRef plan = other.putLasting(bytes(5_000)).get();
+        BlobRef plan = other.putDurable(bytes(5_000)).get();
         shelves.stop(2);
         assertStillTrying(stuck.get(new BlobRef(Sha256.of(bytes(9)), 9, List.of(2))));
 
@@ -131,7 +131,7 @@ class BlobStoreTest {
     void waitingBehindAnotherRunsFetchesIsHeadway() throws Exception {
         Blobs waiting = start(Shelves.machines(4));
         Blobs other = shelves.store(0).forRun(2);
-        BlobRef large = other.putLasting(bytes(BlobRequest.PIECE_BYTES)).get();
+        BlobRef large = other.putDurable(bytes(BlobRequest.PIECE_BYTES)).get();
         large.holders().forEach(id -> shelves.slow(id, Duration.ofMillis(400)));
         var ahead = Stream.generate(() -> other.get(large)).limit(12).toList();
         CompletableFuture.anyOf(ahead.toArray(CompletableFuture<?>[]::new)).get();
@@ -155,7 +155,7 @@ class BlobStoreTest {
         shelves.stop(1);
         shelves.stop(2);
         shelves.suspected.addAll(List.of(1, 2));
-        CompletableFuture<BlobRef> put = blobs.putLasting(bytes(10));
+        CompletableFuture<BlobRef> put = blobs.putDurable(bytes(10));
         assertStillTrying(put);
         shelves.start(2);
         shelves.suspected.remove(2);
@@ -165,7 +165,7 @@ class BlobStoreTest {
     @Test
     void corruptCopiesAreDroppedAndUnreachableIsNotGone() throws Exception {
         Blobs blobs = start(Shelves.machines(3));
-        BlobRef blob = blobs.putLasting(bytes(5_000)).get();
+        BlobRef blob = blobs.putDurable(bytes(5_000)).get();
         eventually(() -> shelves.disksWith(blob).size() == 3);
         Files.write(shelves.copiesOn(0, blob).getFirst(), new byte[5_000]);
         Files.write(shelves.copiesOn(1, blob).getFirst(), new byte[17]);
@@ -264,11 +264,11 @@ class BlobStoreTest {
         Blobs blobs = start(Shelves.machines(4));
         Files.delete(shelves.folderOf(1).resolve("uploads"));
         Files.delete(shelves.folderOf(2).resolve("uploads"));
-        assertThat(shelves.disksWith(blobs.putLasting(bytes(4)).get())).containsExactly(0, 3);
+        assertThat(shelves.disksWith(blobs.putDurable(bytes(4)).get())).containsExactly(0, 3);
         Files.delete(shelves.folderOf(3).resolve("uploads"));
-        CompletableFuture<BlobRef> ofARun = blobs.putLasting(bytes(5));
+        CompletableFuture<BlobRef> ofARun = blobs.putDurable(bytes(5));
         try (BlobClient client = new BlobClient(shelves.client, shelves)) {
-            assertThatThrownBy(client.putLasting(bytes(6))::get)
+            assertThatThrownBy(client.putDurable(bytes(6))::get)
                     .hasMessageContaining("is full")
                     .hasMessageContaining("free some space");
         }
@@ -282,9 +282,9 @@ class BlobStoreTest {
         Blobs blobs = start(Shelves.machines(3));
         shelves.draining.add(1);
         Files.delete(shelves.folderOf(2).resolve("uploads"));
-        CompletableFuture<BlobRef> ofARun = blobs.putLasting(bytes(5));
+        CompletableFuture<BlobRef> ofARun = blobs.putDurable(bytes(5));
         try (BlobClient client = new BlobClient(shelves.client, shelves)) {
-            assertThatThrownBy(client.putLasting(bytes(6))::get).hasMessageContaining("undo a drain");
+            assertThatThrownBy(client.putDurable(bytes(6))::get).hasMessageContaining("undo a drain");
         }
         assertThat(blobs.putCheckpoint(1, bytes(7)).get().holders()).contains(0, 1);
         eventually(() -> shelves.store(0).shortage().isPresent());
@@ -296,11 +296,11 @@ class BlobStoreTest {
     }
 
     @Test
-    void aLastingBlobWaitsForADiskThatStaysUntilThatIsDown() throws Exception {
+    void aDurableBlobWaitsForADiskThatStaysUntilThatIsDown() throws Exception {
         Blobs blobs = start(Shelves.machines(3));
         shelves.draining.add(1);
         shelves.pause(2);
-        CompletableFuture<BlobRef> put = blobs.putLasting(bytes(5));
+        CompletableFuture<BlobRef> put = blobs.putDurable(bytes(5));
         assertStillTrying(put);
         shelves.suspected.add(2);
         assertThat(put.get().holders()).contains(0, 1);
@@ -311,7 +311,7 @@ class BlobStoreTest {
         Blobs blobs = start(Shelves.machines(5));
         Files.delete(shelves.folderOf(1).resolve("uploads"));
         shelves.suspected.addAll(List.of(2, 3, 4));
-        CompletableFuture<BlobRef> put = blobs.putLasting(bytes(5));
+        CompletableFuture<BlobRef> put = blobs.putDurable(bytes(5));
         assertStillTrying(put);
         shelves.draining.addAll(List.of(2, 3, 4));
         shelves.suspected.clear();
@@ -325,7 +325,7 @@ class BlobStoreTest {
         int nodes = 24;
         byte[] plan = bytes(300_000);
         start(Shelves.machines(nodes));
-        BlobRef blob = shelves.store(19).forRun(1).putLasting(plan).get();
+        BlobRef blob = shelves.store(19).forRun(1).putDurable(plan).get();
         shelves.stop(0);
         for (int id = 1; id < nodes; id++) {
             shelves.store(id).spread(blob);

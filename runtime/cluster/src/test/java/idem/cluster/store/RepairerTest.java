@@ -33,7 +33,7 @@ class RepairerTest {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(7));
                 BlobClient client = new BlobClient(shelves.client, shelves);
                 Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
-            BlobRef result = client.putLasting(bytes(2_000_000)).get();
+            BlobRef result = client.putDurable(bytes(2_000_000)).get();
             shelves.named.put(result.sha256(), result);
             for (int holder : result.holders()) {
                 shelves.stop(holder);
@@ -52,7 +52,7 @@ class RepairerTest {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(6));
                 BlobClient client = new BlobClient(shelves.client, shelves);
                 Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
-            BlobRef result = client.putLasting(bytes(5_000)).get();
+            BlobRef result = client.putDurable(bytes(5_000)).get();
             shelves.named.put(result.sha256(), result);
             shelves.draining.addAll(result.holders());
             eventually(() -> shelves.named.get(result.sha256()).holders().stream()
@@ -71,7 +71,7 @@ class RepairerTest {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(4));
                 BlobClient client = new BlobClient(shelves.client, shelves)) {
             for (int size = 1; size <= 200; size++) {
-                BlobRef result = client.putLasting(bytes(size)).get();
+                BlobRef result = client.putDurable(bytes(size)).get();
                 shelves.named.put(result.sha256(), result);
             }
             shelves.commits = new CompletableFuture<>();
@@ -90,7 +90,7 @@ class RepairerTest {
             shelves.suspected.add(2);
             for (int size = 1; size <= 32; size++) {
                 BlobRef result =
-                        client.putLasting(bytes(BlobRequest.PIECE_BYTES + size)).get();
+                        client.putDurable(bytes(BlobRequest.PIECE_BYTES + size)).get();
                 shelves.named.put(result.sha256(), result);
             }
             shelves.slow(0, Duration.ofMillis(300));
@@ -154,7 +154,7 @@ class RepairerTest {
     @Test
     void aDiskSaysThatItCanStoreNothingUntilItHasStoredSomething() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(2))) {
-            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            BlobRef result = shelves.store(0).forRun(1).putDurable(bytes(500)).get();
             assertThat(shelves.store(1).isUnwritable()).isFalse();
             Files.delete(shelves.copiesOn(1, result).getFirst());
             Path copies = shelves.folderOf(1).resolve("copies");
@@ -255,8 +255,8 @@ class RepairerTest {
 
     /** Names a result that each of four disks has, with its holders in some order. */
     private static BlobRef onEveryDisk(Shelves shelves, List<Integer> holders) throws Exception {
-        shelves.store(0).forRun(1).putLasting(bytes(700)).get();
-        BlobRef result = shelves.store(1).forRun(1).putLasting(bytes(700)).get();
+        shelves.store(0).forRun(1).putDurable(bytes(700)).get();
+        BlobRef result = shelves.store(1).forRun(1).putDurable(bytes(700)).get();
         eventually(() -> shelves.disksWith(result).size() == 4);
         // The uploads that trail their quorums would change the copies' stamps.
         Thread.sleep(500);
@@ -267,7 +267,7 @@ class RepairerTest {
     /** Stores an orphan, whose collection shows that the disks have been surveyed again. */
     private static BlobRef laterOrphan(Shelves shelves) throws Exception {
         Thread.sleep(1_000);
-        return shelves.store(0).forRun(1).putLasting(bytes(701)).get();
+        return shelves.store(0).forRun(1).putDurable(bytes(701)).get();
     }
 
     /** Names results that are on disks 0, 1 and 2. */
@@ -275,7 +275,7 @@ class RepairerTest {
         shelves.retired.add(3);
         try (BlobClient client = new BlobClient(shelves.client, shelves)) {
             for (int size = 10_000; size < 10_000 + count; size++) {
-                BlobRef result = client.putLasting(bytes(size)).get();
+                BlobRef result = client.putDurable(bytes(size)).get();
                 shelves.named.put(result.sha256(), result);
             }
         }
@@ -298,11 +298,11 @@ class RepairerTest {
         BlobRef last = List.copyOf(shelves.named.values()).getLast();
         try (BlobClient client = new BlobClient(shelves.client, shelves)) {
             shelves.named.put(
-                    last.sha256(), client.putLasting(bytes(last.size())).get());
+                    last.sha256(), client.putDurable(bytes(last.size())).get());
             shelves.retired.remove(1);
             for (BlobRef blob : shelves.named.values()) {
                 if (!blob.sha256().equals(last.sha256())) {
-                    client.putLasting(bytes(blob.size())).get();
+                    client.putDurable(bytes(blob.size())).get();
                 }
             }
         }
@@ -314,7 +314,7 @@ class RepairerTest {
     void aCopyThatRottedIsFoundAndRestored() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
                 Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
-            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            BlobRef result = shelves.store(0).forRun(1).putDurable(bytes(500)).get();
             shelves.named.put(result.sha256(), result);
             eventually(() -> shelves.disksWith(result).size() == 3);
             shelves.stop(1);
@@ -334,8 +334,8 @@ class RepairerTest {
     @Test
     void onlyWhatNothingCanNeedIsCollected() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(1))) {
-            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(1)).get();
-            BlobRef orphan = shelves.store(0).forRun(1).putLasting(bytes(2)).get();
+            BlobRef result = shelves.store(0).forRun(1).putDurable(bytes(1)).get();
+            BlobRef orphan = shelves.store(0).forRun(1).putDurable(bytes(2)).get();
             shelves.store(0).identify(3, "forgotten");
             BlobRef forgotten =
                     shelves.store(0).forRun(3).putResult("name", bytes(5)).get();
@@ -345,18 +345,18 @@ class RepairerTest {
                     shelves.store(0).forRun(2).putCheckpoint(1, bytes(4)).get();
             shelves.named.put(result.sha256(), result);
             shelves.running.add(2L);
-            shelves.disposal = new Catalogue.Disposal(false, Set.of(orphan.sha256()), Set.of());
+            shelves.disposal = new BlobCatalogue.Disposal(false, Set.of(orphan.sha256()), Set.of());
             try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
                 eventually(() -> shelves.disksWith(ofEnded).isEmpty());
                 assertThat(List.of(orphan, ofRunning))
                         .allMatch(blob -> !shelves.disksWith(blob).isEmpty());
 
-                shelves.disposal = Catalogue.Disposal.USUAL;
+                shelves.disposal = BlobCatalogue.Disposal.USUAL;
                 shelves.running.clear();
                 eventually(() -> shelves.disksWith(orphan).isEmpty()
                         && shelves.disksWith(ofRunning).isEmpty());
                 // Whichever order they are collected in, a later orphan goes in a later round.
-                BlobRef later = shelves.store(0).forRun(1).putLasting(bytes(6)).get();
+                BlobRef later = shelves.store(0).forRun(1).putDurable(bytes(6)).get();
                 eventually(() -> shelves.disksWith(later).isEmpty());
                 assertThat(shelves.disksWith(forgotten)).containsExactly(0);
                 assertThat(shelves.disksWith(result)).containsExactly(0);
@@ -369,7 +369,7 @@ class RepairerTest {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(1));
                 Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
             shelves.running.add(2L);
-            BlobRef orphan = shelves.store(0).forRun(1).putLasting(bytes(2)).get();
+            BlobRef orphan = shelves.store(0).forRun(1).putDurable(bytes(2)).get();
 
             eventually(() -> shelves.disksWith(orphan).isEmpty());
         }
@@ -379,7 +379,7 @@ class RepairerTest {
     void aCopyThatGivesAnErrorIsReplaced() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
                 Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
-            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            BlobRef result = shelves.store(0).forRun(1).putDurable(bytes(500)).get();
             shelves.named.put(result.sha256(), result);
             eventually(() -> shelves.disksWith(result).size() == 3);
 
@@ -397,7 +397,7 @@ class RepairerTest {
     @Test
     void aLossIsFoundOnADiskThatTakesSecondsAndSeveralPagesToList() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(3))) {
-            BlobRef result = shelves.store(0).forRun(1).putLasting(bytes(500)).get();
+            BlobRef result = shelves.store(0).forRun(1).putDurable(bytes(500)).get();
             shelves.named.put(result.sha256(), result);
             eventually(() -> shelves.disksWith(result).size() == 3);
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicationPolicyTest {
-    private static final Shelf LASTING = new Shelf.Lasting();
+    private static final RetentionClass DURABLE = new RetentionClass.Durable();
     private static final Set<Integer> FIVE = Set.of(0, 1, 2, 3, 4);
 
     @ParameterizedTest
@@ -42,7 +42,7 @@ class ReplicationPolicyTest {
                 disks.stream().map(disk -> new Site(disk, true, false, true)).toList(), 0, 0);
 
         assertThat(subsets(3)).allMatch(some -> policy.quorum().isMetBy(some) == some.size() >= 2);
-        assertThat(policy.target(LASTING).additions(List.of(), disks)).isEqualTo(disks);
+        assertThat(policy.target(DURABLE).additions(List.of(), disks)).isEqualTo(disks);
         assertThat(policy.spares(List.of(0, 1), 3)).containsExactly(disks.getLast());
     }
 
@@ -95,7 +95,7 @@ class ReplicationPolicyTest {
     @Test
     void aCheckpointGoesToAnyThreeMachines() {
         ReplicationPolicy policy = policy(12, FIVE, Set.of(), Set.of());
-        var shelf = new Shelf.Checkpoint(1, 1);
+        var shelf = new RetentionClass.Checkpoint(1, 1);
 
         assertThat(policy.target(shelf).additions(List.of(), lastFirst(12)))
                 .extracting(Disk::id)
@@ -104,7 +104,7 @@ class ReplicationPolicyTest {
     }
 
     private static List<Integer> placed(ReplicationPolicy policy, int machines) {
-        return policy.target(LASTING).additions(List.of(), lastFirst(machines)).stream()
+        return policy.target(DURABLE).additions(List.of(), lastFirst(machines)).stream()
                 .map(Disk::id)
                 .toList();
     }

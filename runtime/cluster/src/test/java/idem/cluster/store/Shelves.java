@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real stores on real sockets and folders, with the control group's view of them set by the test. */
-final class Shelves implements DiskDirectory, Catalogue, AutoCloseable {
+final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
 
     final Set<Integer> draining = ConcurrentHashMap.newKeySet();

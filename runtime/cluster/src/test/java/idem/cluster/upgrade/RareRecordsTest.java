@@ -2,10 +2,10 @@ package idem.cluster.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.consensus.Growth;
-import idem.cluster.consensus.Memo;
+import idem.cluster.consensus.ReconfigurationMarker;
+import idem.cluster.consensus.RestartMarker;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.Extent;
+import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.LogPosition;
@@ -48,13 +48,14 @@ class RareRecordsTest {
     void aMemoThatAnOldNodeLeftInMemoryIsRead() {
         byte[] old = HexFormat.of().parseHex("01" + "0101" + "01" + text("a") + "0a" + "010406");
 
-        assertThat(RecordCodec.of(Memo.class).decode(OldRecords.memo(old)))
-                .isEqualTo(new Memo(new Growth(List.of(new Address("a", 5)), new LogPosition(2, 3))));
+        assertThat(RecordCodec.of(RestartMarker.class).decode(OldRecords.memo(old)))
+                .isEqualTo(new RestartMarker(
+                        new ReconfigurationMarker(List.of(new Address("a", 5)), new LogPosition(2, 3))));
     }
 
     @Test
     void aStrandedResultBecomesConfirmed() throws IOException {
-        Extent run = known(imported(RUN_7 + "00" + NONE + ONE_RESULT, "01"));
+        IndexProgress run = known(imported(RUN_7 + "00" + NONE + ONE_RESULT, "01"));
 
         assertThat(run.results()).isOne();
         assertThat(run.disputed()).isEmpty();
@@ -62,7 +63,7 @@ class RareRecordsTest {
 
     @Test
     void aDisputedResultStaysSo() throws IOException {
-        Extent run = known(imported(RUN_7 + "00" + NONE + ONE_RESULT, "03"));
+        IndexProgress run = known(imported(RUN_7 + "00" + NONE + ONE_RESULT, "03"));
 
         assertThat(run.results()).isZero();
         assertThat(run.disputed()).containsExactly("a");
@@ -76,7 +77,7 @@ class RareRecordsTest {
                 .containsExactly(new RunListing.Stop(Phase.FAILED, null, "why", 0).unconfirmed());
     }
 
-    private static Extent known(Path index) {
+    private static IndexProgress known(Path index) {
         return new ResultIndex(index).summary().known().get("id");
     }
 

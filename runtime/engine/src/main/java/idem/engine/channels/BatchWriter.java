@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lays out one batch at the end of a link's log, for {@link Arrivals} to read.
+ * Lays out one batch at the end of a link's log, for {@link BatchReceiver} to read.
  *
  * <pre>
  * where the segments end:4 | segment* | chain | padding to a word | futures, as CellWriter writes them | note*
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *           count, indexes of its futures, count of words, length:4, the words as EntryCodec packs them
  * </pre>
  *
- * A segment's numbers take as few bytes as they can, unless a size is given. {@link Dispatch} has the notes. The
+ * A segment's numbers take as few bytes as they can, unless a size is given. {@link BatchAssembler} has the notes. The
  * chain is for the trace alone: a count, and that many bytes. A batch with neither futures nor notes ends after the padding.
  */
 final class BatchWriter {

@@ -12,7 +12,7 @@ import java.util.BitSet;
  * value is compared at its home, so here it is in doubt only until the home has signed for its hash.
  */
 public final class CatchUp {
-    private final Dispatch dispatch;
+    private final BatchAssembler dispatch;
     private final BitSet unsignedHomes = new BitSet();
     private int doubtedChannels;
     private int epoch;
@@ -33,7 +33,7 @@ public final class CatchUp {
         }
     }
 
-    CatchUp(Dispatch dispatch) {
+    CatchUp(BatchAssembler dispatch) {
         this.dispatch = dispatch;
     }
 

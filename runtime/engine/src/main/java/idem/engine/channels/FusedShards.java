@@ -6,5 +6,5 @@ import org.jspecify.annotations.Nullable;
 public interface FusedShards {
     /** Returns where a shard takes its words in, and sees that it gets a turn; or null if the thread does not hold it. */
     @Nullable
-    Arrivals visit(int shard);
+    BatchReceiver visit(int shard);
 }

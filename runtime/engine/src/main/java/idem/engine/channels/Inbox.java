@@ -26,7 +26,7 @@ public final class Inbox extends WordQueue {
     private static final int LEAST_PACKED_WORDS = 64;
 
     final Channel channel;
-    private final Post post;
+    private final ChannelTable channelTable;
 
     /** Every segment needs these, and the channel would be one more cache line to fetch. */
     private final long sender;
@@ -45,11 +45,11 @@ public final class Inbox extends WordQueue {
     /** The position of the first word that is still queued. */
     long consumed;
 
-    /** Its part of {@link Post#queuedWords}. */
+    /** Its part of {@link ChannelTable#queuedWords}. */
     long countedWords;
 
     /** The sender gets more credit once words have been consumed up to here. */
-    long creditAt = Post.LEAST_WINDOW_WORDS / 2;
+    long creditAt = ChannelTable.LEAST_WINDOW_WORDS / 2;
     /** The limit of the last credit that this incarnation sent to another shard, if any, and when it did. */
     long invited;
 
@@ -83,8 +83,8 @@ public final class Inbox extends WordQueue {
     /** Null while the queue is empty whenever more comes. */
     private @Nullable QueueDelay delay;
 
-    Inbox(Post post, Channel channel) {
-        this.post = post;
+    Inbox(ChannelTable channelTable, Channel channel) {
+        this.channelTable = channelTable;
         this.channel = channel;
         sender = channel.sender();
         receiver = channel.receiver();
@@ -180,7 +180,7 @@ public final class Inbox extends WordQueue {
             return false;
         }
         boolean ended = phaseMentions >= LEAST_PHASE_MENTIONS;
-        post.phaseEnded |= ended;
+        channelTable.phaseEnded |= ended;
         phaseNumber = number;
         phaseMentions = 0;
         return ended;
@@ -273,7 +273,7 @@ public final class Inbox extends WordQueue {
         in.seek(packedAt + packedBytes);
         long overlap = received - start;
         if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
-            post.creditReplay(this);
+            channelTable.creditReplay(this);
         }
         if (overlap > positions) {
             return false;
@@ -282,7 +282,7 @@ public final class Inbox extends WordQueue {
             throw new DivergenceException(channel, "some of its messages are missing");
         }
         var piece = new Piece(batch.part(packedAt, packedBytes), length, positions);
-        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(post.buffers()) : Buffers.NONE;
+        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(channelTable.buffers()) : Buffers.NONE;
         requireHash(startHash + StreamHash.of(array, (int) overlap, start));
 
         hash = endHash;
@@ -290,7 +290,7 @@ public final class Inbox extends WordQueue {
             attach(mentioned.get(i));
         }
         if (piece.packed() != null) {
-            post.heldBatches.add(piece);
+            channelTable.heldBatches.add(piece);
             append(piece);
         } else {
             int repeated = Entry.skip(array, 0, (int) overlap);
@@ -322,7 +322,7 @@ public final class Inbox extends WordQueue {
 
     @Override
     Buffers buffers() {
-        return post.buffers();
+        return channelTable.buffers();
     }
 
     int[] rows() {
@@ -357,7 +357,7 @@ public final class Inbox extends WordQueue {
     }
 
     void recount() {
-        post.queuedWords += received - consumed - countedWords;
+        channelTable.queuedWords += received - consumed - countedWords;
         countedWords = received - consumed;
     }
 
@@ -394,15 +394,15 @@ public final class Inbox extends WordQueue {
      * that begins again may have had no outbox when its credit came, and one that is {@code behind} may once have overrun it.
      */
     private boolean mayLackCredit(long start, boolean behind) {
-        return (start == 0 && creditAt > Post.LEAST_WINDOW_WORDS / 2)
-                || (behind && received > Math.max(invited, Post.LEAST_WINDOW_WORDS));
+        return (start == 0 && creditAt > ChannelTable.LEAST_WINDOW_WORDS / 2)
+                || (behind && received > Math.max(invited, ChannelTable.LEAST_WINDOW_WORDS));
     }
 
     /** Sees to what follows when so many positions have been queued. */
     private void arrived(int positions) {
-        post.catchUp().trust(this);
+        channelTable.catchUp().trust(this);
         received += positions;
-        post.receivedWords += positions;
+        channelTable.receivedWords += positions;
         recount();
         if (discarding || isEmpty()) {
             clear();
@@ -427,7 +427,7 @@ public final class Inbox extends WordQueue {
             for (int i = 0; i < nested.length; i++) {
                 nested[i] = advanceTo(getLong(), getLong());
             }
-            post.futures().reply(name, value, nested);
+            channelTable.futures().reply(name, value, nested);
             finish();
         }
     }
@@ -448,9 +448,9 @@ public final class Inbox extends WordQueue {
             leaveFront();
         }
         if (consumed >= creditAt) {
-            creditAt = consumed + post.credit(this, consumed);
+            creditAt = consumed + channelTable.credit(this, consumed);
             if (discarding) {
-                post.tellOfHalt(this);
+                channelTable.tellOfHalt(this);
             }
         }
     }
@@ -467,7 +467,7 @@ public final class Inbox extends WordQueue {
             laterAttached = null;
             saved = null;
             if (rowWords > 0) {
-                post.buffers().give(rows);
+                channelTable.buffers().give(rows);
                 rows = Buffers.NONE;
                 rowWords = 0;
             }

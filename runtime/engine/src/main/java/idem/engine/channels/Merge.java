@@ -23,7 +23,7 @@ public final class Merge {
 
     private static final int LEAST_NAMED = 4;
 
-    private final Post post;
+    private final ChannelTable channelTable;
     private final Inbox[] inboxes;
     private final Protocol protocol;
     private final MergeTree tree;
@@ -41,12 +41,12 @@ public final class Merge {
     private boolean swept;
 
     /** Takes the receiver's inboxes in wiring order. There must be one at least. */
-    public Merge(Post post, long receiver, Inbox[] inboxes, Protocol protocol) {
-        this.post = post;
+    public Merge(ChannelTable channelTable, long receiver, Inbox[] inboxes, Protocol protocol) {
+        this.channelTable = channelTable;
         this.inboxes = inboxes;
         this.protocol = protocol;
         tree = new MergeTree(inboxes, protocol);
-        sorted = inboxes.length > 1 ? post.inbox(Channel.sorted(receiver)) : null;
+        sorted = inboxes.length > 1 ? channelTable.inbox(Channel.sorted(receiver)) : null;
     }
 
     /** Returns the inbox whose first entry is to be served, or, if it is empty, to be waited for. */
@@ -84,28 +84,28 @@ public final class Merge {
         long least = tree.winnerUpTo(tree.farthest());
         long bound = join(first, least);
         long requests = count(bound, stride, longKey);
-        while (requests * Math.max(stride, KeySort.ENTRY_WORDS) > post.mostSortedWords() && bound > least) {
+        while (requests * Math.max(stride, KeySort.ENTRY_WORDS) > channelTable.mostSortedWords() && bound > least) {
             bound = least + (bound - least) / 2;
             requests = count(bound, stride, longKey);
         }
 
         int framing = Entry.framing(header);
         int length = Math.toIntExact(framing + requests * KeySort.ENTRY_WORDS);
-        int[] index = post.buffers().take(length);
+        int[] index = channelTable.buffers().take(length);
         System.arraycopy(first.array(), first.cursor(), index, 0, framing);
         index[0] = Entry.runHeader(Entry.code(header), KeySort.ENTRY_WORDS, Entry.carriesFuture(header));
         index[1] = length - 2;
         Cell future = first.futureOfRun();
 
         int rowWords = Math.toIntExact(requests * stride);
-        int[] rows = post.buffers().take(rowWords);
+        int[] rows = channelTable.buffers().take(rowWords);
         long leastKey = tree.keyOf(least);
         long greatestKey = collect(rows, stride, longKey);
         var sort = new KeySort(
                 new KeySort.Rows(rows, (int) requests, stride, longKey, leastKey, greatestKey),
                 index,
                 framing,
-                post.buffers());
+                channelTable.buffers());
         for (int i = 0, row = 0; i < joined; row += counts[i++] * stride) {
             // Only a wired object can be one of several senders, and its id is an int.
             sort.deal(row, row + counts[i] * stride, (int) inboxes[ranks[i]].sender());

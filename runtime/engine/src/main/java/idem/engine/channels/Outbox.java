@@ -26,7 +26,7 @@ public final class Outbox extends Outlet {
 
     final Channel channel;
     final int receiverShard;
-    private final Post post;
+    private final ChannelTable channelTable;
 
     /** The position up to which words have left, and, if they left the shard, their hash. */
     long position;
@@ -34,7 +34,7 @@ public final class Outbox extends Outlet {
     long hash;
 
     /** The position up to which the receiver has invited words. */
-    long credit = Post.LEAST_WINDOW_WORDS;
+    long credit = ChannelTable.LEAST_WINDOW_WORDS;
 
     /** How far past its credit it was when that was last charged to its sender's {@link Overdraft}. */
     private long chargedWords;
@@ -102,8 +102,8 @@ public final class Outbox extends Outlet {
             @Nullable List<Cell> earlierMentioned,
             @Nullable Cell lastMentioned) {}
 
-    Outbox(Post post, Channel channel, int receiverShard) {
-        this.post = post;
+    Outbox(ChannelTable channelTable, Channel channel, int receiverShard) {
+        this.channelTable = channelTable;
         this.channel = channel;
         this.receiverShard = receiverShard;
     }
@@ -245,7 +245,7 @@ public final class Outbox extends Outlet {
     /** Runs {@code action} when there is more credit, here or in the overdraft. It may run twice. */
     public void whenCredited(Runnable action) {
         waiter = action;
-        Overdraft overdraft = post.overdraftOf(channel.sender());
+        Overdraft overdraft = channelTable.overdraftOf(channel.sender());
         if (overdraft != null) {
             overdraft.whenRaised(action);
         }
@@ -260,7 +260,7 @@ public final class Outbox extends Outlet {
     /** Brings the sender's overdraft up to date with this channel, and returns what is left of it. */
     long spareWords() {
         long overrunWords = overrunWords();
-        Overdraft overdraft = post.overdraftOf(channel.sender());
+        Overdraft overdraft = channelTable.overdraftOf(channel.sender());
         if (overdraft == null) {
             return -overrunWords;
         }
@@ -325,7 +325,7 @@ public final class Outbox extends Outlet {
         int[] array = words;
         position += positions();
         framing = 0;
-        expectedWords = Math.min(end, Post.LEAST_WINDOW_WORDS);
+        expectedWords = Math.min(end, ChannelTable.LEAST_WINDOW_WORDS);
         words = Buffers.NONE;
         end = 0;
         earlierMentioned = null;
@@ -336,10 +336,10 @@ public final class Outbox extends Outlet {
     /** Goes back to an earlier position and hash, and puts the entries that have left since before those that have not. */
     void rewind(long start, long startHash, WordBuffer entries) {
         closeRun();
-        int[] array = post.buffers().take(entries.size() + end);
+        int[] array = channelTable.buffers().take(entries.size() + end);
         System.arraycopy(entries.array(), 0, array, 0, entries.size());
         System.arraycopy(words, 0, array, entries.size(), end);
-        post.buffers().give(words);
+        channelTable.buffers().give(words);
         words = array;
         end += entries.size();
         framing += entries.size() - (int) (position - start);
@@ -405,13 +405,13 @@ public final class Outbox extends Outlet {
     @Override
     protected void makeRoom(int more) {
         if (words.length == 0) {
-            words = post.buffers().take(Math.max(more, expectedWords));
-            post.written(this);
+            words = channelTable.buffers().take(Math.max(more, expectedWords));
+            channelTable.written(this);
             if (caller != null && channel.sender() == channel.receiver()) {
                 caller.calledItself();
             }
         } else {
-            words = post.buffers().exchange(words, 0, end, endAfter(more));
+            words = channelTable.buffers().exchange(words, 0, end, endAfter(more));
         }
     }
 
@@ -426,7 +426,7 @@ public final class Outbox extends Outlet {
             earlierMentioned.add(lastMentioned);
         }
         lastMentioned = (Cell) future;
-        post.futures().escape(lastMentioned);
+        channelTable.futures().escape(lastMentioned);
     }
 
     @SuppressWarnings("ReferenceEquality") // As in append.

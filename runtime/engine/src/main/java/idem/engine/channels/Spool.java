@@ -35,7 +35,7 @@ public final class Spool {
 
     private static final int SAMPLE_BYTES = 16 << 10;
 
-    private final Post post;
+    private final ChannelTable channelTable;
     private final long sender;
     private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
 
@@ -52,8 +52,8 @@ public final class Spool {
 
     private record Page(List<Outbox> outboxes, List<Cell> mentioned, Sealed words) {}
 
-    public Spool(Post post, long sender) {
-        this.post = post;
+    public Spool(ChannelTable channelTable, long sender) {
+        this.channelTable = channelTable;
         this.sender = sender;
     }
 
@@ -64,7 +64,7 @@ public final class Spool {
         }
         newWords += words;
         if (outboxes.isEmpty()) {
-            if (newWords < Math.max(PAGE_WORDS, post.unspooledWords())) {
+            if (newWords < Math.max(PAGE_WORDS, channelTable.unspooledWords())) {
                 return;
             }
             newWords = 0;
@@ -100,7 +100,7 @@ public final class Spool {
         if (page == null) {
             return false;
         }
-        post.spooledBytes -= page.words.bytes().length;
+        channelTable.spooledBytes -= page.words.bytes().length;
         var in = new ByteSource(Deflation.inflate(page.words.bytes(), sample));
         var mentioned = page.mentioned.iterator();
         page.outboxes.forEach(outbox -> outbox.unspool(in, mentioned));
@@ -117,12 +117,12 @@ public final class Spool {
         }
     }
 
-    public static @Nullable Spool read(Post post, long sender, ImageReader in) {
+    public static @Nullable Spool read(ChannelTable channelTable, long sender, ImageReader in) {
         int count = in.readInt();
         if (count == 0) {
             return null;
         }
-        var spool = new Spool(post, sender);
+        var spool = new Spool(channelTable, sender);
         spool.sealed = true;
         spool.sample = in.readBytes();
         for (int left = count; left > 0; left--) {
@@ -148,7 +148,7 @@ public final class Spool {
 
     private void add(Page page) {
         pages.addLast(page);
-        post.spooledBytes += page.words.bytes().length;
+        channelTable.spooledBytes += page.words.bytes().length;
     }
 
     private static void write(Page page, CellWriter held, ImageWriter out) {
@@ -169,11 +169,11 @@ public final class Spool {
     private void readPage(ImageReader in) {
         List<Outbox> written = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            written.add(post.outbox(Channel.requests(sender, in.readLong())));
+            written.add(channelTable.outbox(Channel.requests(sender, in.readLong())));
         }
         List<Cell> mentioned = new ArrayList<>(0);
         for (int left = in.readInt(); left > 0; left--) {
-            mentioned.add(post.futures().named(new FutureName(in.readLong(), in.readLong())));
+            mentioned.add(channelTable.futures().named(new FutureName(in.readLong(), in.readLong())));
         }
         add(new Page(written, mentioned, in.readSealed()));
     }

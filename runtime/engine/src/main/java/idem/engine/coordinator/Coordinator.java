@@ -5,8 +5,8 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
-import idem.engine.run.Holdup;
+import idem.engine.run.BlockedReason;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
@@ -42,13 +42,13 @@ public final class Coordinator {
     private final LongSupplier nanoClock;
     private final Proposer proposer;
     private final NodePool pool;
-    private final Announcer announcer;
+    private final ViewBroadcaster broadcaster;
     private final ShardMover mover;
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
     private final OutcomeCollector outcomes = new OutcomeCollector();
-    private final Outage outage = new Outage();
+    private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
     private long runningSinceNs;
@@ -71,7 +71,7 @@ public final class Coordinator {
         long nowNs = nanoClock.getAsLong();
         proposer = new Proposer(this, propose);
         pool = new NodePool(nanoClock);
-        announcer = new Announcer(network, pool, nanoClock);
+        broadcaster = new ViewBroadcaster(network, pool, nanoClock);
         mover = new ShardMover(network, proposer, pool, nanoClock, nowNs);
         results = new ResultCommitter(network, proposer, nowNs);
         memory = new MemoryPolicy(network, proposer, pool, mover);
@@ -105,9 +105,9 @@ public final class Coordinator {
             known.rebalancer().hearOfFault(nanoClock.getAsLong());
         }
         if (pool.see(members, absent)) {
-            announcer.forgetLostNodes();
+            broadcaster.forgetLostNodes();
         }
-        Course course = state.course();
+        ExecutionState course = state.course();
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null ? course.epoch() : known.epoch().number();
@@ -122,7 +122,7 @@ public final class Coordinator {
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = false;
             results.seeEpoch(course);
-            announcer.announce(views, previous, checkpointWanted);
+            broadcaster.announce(views, previous, checkpointWanted);
         }
         decide(known);
         mover.lendTasks();
@@ -142,7 +142,7 @@ public final class Coordinator {
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full ->
-                memory.hear(known, node, full, () -> await(Holdup.Lack.ROOM, NodePool.disksOf(pool.away())));
+                memory.hear(known, node, full, () -> await(BlockedReason.Lack.ROOM, NodePool.disksOf(pool.away())));
             case Report.Failed failed when failed.forMemory() -> memory.giveUp(failed.why());
             case Report.Failed failed -> proposer.decide(new RunCommand.Fail(failed.why()));
         }
@@ -162,9 +162,9 @@ public final class Coordinator {
         return pool.progress();
     }
 
-    public synchronized Optional<Holdup> holdup() {
+    public synchronized Optional<BlockedReason> holdup() {
         long nowNs = nanoClock.getAsLong();
-        Optional<Holdup> withheld = results.holdup(nowNs);
+        Optional<BlockedReason> withheld = results.holdup(nowNs);
         return outage.holdup(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
     }
 
@@ -178,7 +178,7 @@ public final class Coordinator {
             // An earlier leader called for them.
             callForCheckpoints(now);
         } else if (status.epoch() < epoch || (status.epoch() == epoch && checkpointWanted && !status.checkpointing())) {
-            announcer.remind(now.views(), node, status.epoch(), checkpointWanted);
+            broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
             if (status.exposure().ahead()) {
@@ -218,12 +218,12 @@ public final class Coordinator {
         }
     }
 
-    private void finish(Course course) {
+    private void finish(ExecutionState course) {
         if (outcomes.parts() < course.shards().size()) {
             outcomes.ask(course.shards(), network, nanoClock.getAsLong());
         } else {
             Outcome outcome = outcomes.outcome();
-            proposer.attempt(() -> blobs.putLasting(
+            proposer.attempt(() -> blobs.putDurable(
                             RecordCodec.of(Outcome.class).encode(outcome))
                     .handle((blob, failure) -> blob != null
                             ? RunCommand.finish(outcome, blob)
@@ -244,7 +244,7 @@ public final class Coordinator {
     }
 
     /** Any change of owners ends an epoch. */
-    private static boolean movedSinceCommit(Course course) {
+    private static boolean movedSinceCommit(ExecutionState course) {
         return course.epoch() > course.committed() + 1;
     }
 
@@ -252,7 +252,7 @@ public final class Coordinator {
         LOG.log(Level.DEBUG, () -> "epoch " + now.epoch().number() + " calls for checkpoints");
         checkpointWanted = true;
         scheduler.called(nanoClock.getAsLong());
-        announcer.announce(now.views(), now.epoch().number(), checkpointWanted);
+        broadcaster.announce(now.views(), now.epoch().number(), checkpointWanted);
     }
 
     private void commit(EpochContext now) {
@@ -291,7 +291,7 @@ public final class Coordinator {
             return;
         }
         await(
-                Holdup.Lack.CHECKPOINT,
+                BlockedReason.Lack.CHECKPOINT,
                 shard.checkpoint().stream()
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
@@ -303,11 +303,11 @@ public final class Coordinator {
     private void awaitInitialState(EpochContext now, Report.InitialStateAway away) {
         if (now.course().isCurrent(away.shard(), away.incarnation())) {
             // Repair may have moved the blobs since they were submitted, so any node that is away may have them.
-            await(Holdup.Lack.INITIAL_STATE, NodePool.disksOf(pool.away()));
+            await(BlockedReason.Lack.INITIAL_STATE, NodePool.disksOf(pool.away()));
         }
     }
 
-    private void await(Holdup.Lack lack, Collection<Integer> disks) {
+    private void await(BlockedReason.Lack lack, Collection<Integer> disks) {
         runningSinceNs = nanoClock.getAsLong();
         outage.hear(lack, disks, runningSinceNs);
     }

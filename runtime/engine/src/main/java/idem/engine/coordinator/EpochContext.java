@@ -2,7 +2,7 @@ package idem.engine.coordinator;
 
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunState;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.Set;
  * @param rebalancer is handed on from epoch to epoch
  */
 record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, Rebalancer rebalancer) {
-    Course course() {
+    ExecutionState course() {
         return state.course();
     }
 

@@ -3,8 +3,8 @@ package idem.engine.coordinator;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
-import idem.engine.protocol.Succession;
-import idem.engine.run.Course;
+import idem.engine.protocol.StandbyAssignment;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.RunCommand;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class Handovers {
         this.network = network;
     }
 
-    void begin(List<RunCommand.Move> moves, Course course, long nowNs) {
+    void begin(List<RunCommand.Move> moves, ExecutionState course, long nowNs) {
         for (RunCommand.Move move : moves) {
             settling.add(move.shard());
             byShard.put(
@@ -98,7 +98,7 @@ final class Handovers {
     }
 
     /** Forgets those that are done, or whose successor is no longer {@code able}, and repeats what may have been lost. */
-    void review(Course course, Set<Integer> able, long nowNs) {
+    void review(ExecutionState course, Set<Integer> able, long nowNs) {
         byShard.values()
                 .removeIf(handover -> !able.contains(handover.move.node())
                         || !course.shards().get(handover.move.shard()).owner().equals(handover.from));
@@ -125,11 +125,11 @@ final class Handovers {
 
     private void ask(long nowNs) {
         askedNs = nowNs;
-        Map<Integer, List<Succession>> byOwner = new TreeMap<>();
+        Map<Integer, List<StandbyAssignment>> byOwner = new TreeMap<>();
         for (Handover handover : byShard.values()) {
             if (!handover.ready) {
                 byOwner.computeIfAbsent(handover.from.node(), _ -> new ArrayList<>())
-                        .add(new Succession(handover.move.shard(), handover.move.node()));
+                        .add(new StandbyAssignment(handover.move.shard(), handover.move.node()));
             }
         }
         byOwner.forEach((owner, moves) -> network.toHost(owner, new Direction.Successors(moves, true).toPacket()));

@@ -4,7 +4,7 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import idem.engine.run.ShardRecord;
 import java.util.List;
@@ -22,7 +22,7 @@ final class MemoryPolicy {
     private final Proposer proposer;
     private final NodePool pool;
     private final ShardMover mover;
-    private final Fillings fillings = new Fillings();
+    private final HeapOverflows overflows = new HeapOverflows();
     private Function<String, CompletableFuture<?>> outOfMemory;
 
     MemoryPolicy(Network network, Proposer proposer, NodePool pool, ShardMover mover) {
@@ -49,12 +49,12 @@ final class MemoryPolicy {
      * @param awaitNodes is run if only the nodes that are away could make room
      */
     void hear(EpochContext now, int node, Report.OutOfMemory full, Runnable awaitNodes) {
-        Course course = now.course();
+        ExecutionState course = now.course();
         boolean current = course.shards().stream()
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
         byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
-        if (!current && fillings.isAnswered(full.epoch())) {
+        if (!current && overflows.isAnswered(full.epoch())) {
             network.toHost(node, answer);
             return;
         }
@@ -68,7 +68,7 @@ final class MemoryPolicy {
         Set<Integer> disks = NodePool.disksOf(all.stream()
                 .filter(member -> member.node() == node || member.former() == node)
                 .toList());
-        if (partedNow && fillings.allowsDeal(course, disks, NodePool.disksOf(pool.away()))) {
+        if (partedNow && overflows.allowsDeal(course, disks, NodePool.disksOf(pool.away()))) {
             network.toHost(node, answer);
             mover.abandonMoves();
             mover.deal(now, RunCommand.Cause.PLACEMENT);

@@ -1,10 +1,10 @@
 package idem.engine.coordinator;
 
 import idem.engine.ports.Network;
-import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
+import idem.engine.protocol.TerminationCounts;
+import idem.engine.run.ExecutionState;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -20,14 +20,14 @@ import java.util.stream.Collectors;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
-    private final Course course;
+    private final ExecutionState course;
     private final Set<Integer> owners = new HashSet<>();
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private final Set<Integer> awaitingPins = new TreeSet<>();
     private boolean crowded;
 
-    OpenEpoch(Course course) {
+    OpenEpoch(ExecutionState course) {
         this.course = course;
         course.shards().forEach(shard -> owners.add(shard.owner().node()));
     }
@@ -80,8 +80,10 @@ final class OpenEpoch {
         return new ArrayList<>(checkpoints.values());
     }
 
-    Census census() {
-        return checkpoints.values().stream().map(Report.Checkpoint::census).reduce(Census.NOTHING, Census::plus);
+    TerminationCounts census() {
+        return checkpoints.values().stream()
+                .map(Report.Checkpoint::census)
+                .reduce(TerminationCounts.NOTHING, TerminationCounts::plus);
     }
 
     /** Returns the shares of their cores that the nodes' shards used. */

@@ -1,10 +1,10 @@
 package idem.engine.coordinator;
 
 import idem.engine.ports.Network;
-import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.SavedResult;
 import idem.engine.run.ShardRecord;
@@ -31,7 +31,7 @@ final class ReplayGate {
     /** The shards that have been refused. */
     private final Map<Integer, Owner> waiting = new TreeMap<>();
 
-    private int ownersEpoch = Course.FIRST_INCARNATION;
+    private int ownersEpoch = ExecutionState.FIRST_INCARNATION;
     private boolean open = true;
     private OptionalLong awaitedAtPoll = OptionalLong.empty();
     private long poll;
@@ -42,7 +42,7 @@ final class ReplayGate {
         this.network = network;
     }
 
-    void see(Course course) {
+    void see(ExecutionState course) {
         int latest = Owner.latestIncarnation(
                 course.shards().stream().map(ShardRecord::owner).toList());
         if (latest > ownersEpoch) {
@@ -123,9 +123,9 @@ final class ReplayGate {
     }
 
     private void review(Set<Integer> owners, int savedResults) {
-        Agreement all = statuses.values().stream()
+        ReplayAgreement all = statuses.values().stream()
                 .map(Report.Status::agreement)
-                .reduce(Agreement::plus)
+                .reduce(ReplayAgreement::plus)
                 .orElseThrow();
         if (all.savedResults() != savedResults) {
             return;

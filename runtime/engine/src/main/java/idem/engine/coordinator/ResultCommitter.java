@@ -3,12 +3,12 @@ package idem.engine.coordinator;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Network;
 import idem.engine.ports.TooFewCopiesException;
-import idem.engine.protocol.Census;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
-import idem.engine.protocol.Withholding;
-import idem.engine.run.Course;
-import idem.engine.run.Holdup;
+import idem.engine.protocol.TerminationCounts;
+import idem.engine.protocol.WithheldResults;
+import idem.engine.run.BlockedReason;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -47,7 +47,7 @@ final class ResultCommitter {
     }
 
     /** Takes the course with which an epoch opens. A change of owners stops the saving of new results. */
-    void seeEpoch(Course course) {
+    void seeEpoch(ExecutionState course) {
         gate.see(course);
     }
 
@@ -56,7 +56,7 @@ final class ResultCommitter {
     }
 
     /** Proposes to save what a shard has published, or has it wait. */
-    void hear(int node, Report.Published published, Course course) {
+    void hear(int node, Report.Published published, ExecutionState course) {
         // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
         // A report that gets no answer is sent again, with its patterns.
         if (!savedNames.learn(published.ordinals()) || published.incarnation() > course.epoch()) {
@@ -80,16 +80,16 @@ final class ResultCommitter {
     }
 
     /** Says so if every call for a long time has found results withheld. */
-    Optional<Holdup> holdup(long nowNs) {
+    Optional<BlockedReason> holdup(long nowNs) {
         savingNs = gate.isWithholding() ? savingNs : nowNs;
         return nowNs - savingNs > LONG_WITHHELD_NS
-                ? Optional.of(new Holdup(Holdup.Lack.AGREEMENT, List.of()))
+                ? Optional.of(new BlockedReason(BlockedReason.Lack.AGREEMENT, List.of()))
                 : Optional.empty();
     }
 
     /** At the end, the census itself shows whether replays have caught up. If they have not, the audit fails the run. */
-    boolean maySaveWithheld(Census census) {
-        Withholding withheld = census.withheld();
+    boolean maySaveWithheld(TerminationCounts census) {
+        WithheldResults withheld = census.withheld();
         int saved = saved().size();
         if (withheld.count() == 0) {
             return false;

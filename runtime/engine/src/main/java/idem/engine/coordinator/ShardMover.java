@@ -7,7 +7,7 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
@@ -69,7 +69,7 @@ final class ShardMover {
                 .filter(member -> !nodes.contains(member.node()))
                 .toList();
         if (!trusted.isEmpty()) {
-            Course course = now.course();
+            ExecutionState course = now.course();
             standbys.prepare(now.rebalancer().house(now.nodes(), trusted, standbys.successors(course)), course);
         }
     }
@@ -107,7 +107,7 @@ final class ShardMover {
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */
     void evacuate(EpochContext now) {
-        Course course = now.course();
+        ExecutionState course = now.course();
         move(
                 course,
                 now.rebalancer().house(now.nodes(), pool.admitted(), standbys.successors(course)).entrySet().stream()
@@ -124,7 +124,7 @@ final class ShardMover {
         long nowNs = nanoClock.getAsLong();
         Set<Integer> shards = standbys.due(nowNs);
         if (!shards.isEmpty()) {
-            Course course = now.course();
+            ExecutionState course = now.course();
             standbys.name(
                     now.rebalancer().successors(now.nodes(), pool.admitted(), shards, standbys.successors(course)),
                     course,
@@ -138,7 +138,7 @@ final class ShardMover {
      * @param mayBegin whether a new round of moves may begin
      */
     boolean rebalance(EpochContext now, boolean mayBegin, long nowNs) {
-        Course course = now.course();
+        ExecutionState course = now.course();
         if (handovers.areUnderWay()) {
             handovers.review(course, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
         } else if (handovers.haveSettled() && mayBegin) {
@@ -161,7 +161,7 @@ final class ShardMover {
                 .toList();
     }
 
-    private void move(Course course, List<RunCommand.Move> moves) {
+    private void move(ExecutionState course, List<RunCommand.Move> moves) {
         var command = new RunCommand.Reassign(course.epoch(), moves);
         LOG.log(
                 Level.DEBUG,

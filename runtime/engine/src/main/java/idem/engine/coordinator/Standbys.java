@@ -2,10 +2,10 @@ package idem.engine.coordinator;
 
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
-import idem.engine.protocol.Succession;
-import idem.engine.run.Course;
+import idem.engine.protocol.StandbyAssignment;
+import idem.engine.protocol.StandbyState;
+import idem.engine.run.ExecutionState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,16 +23,16 @@ final class Standbys {
     private final Set<Integer> wanted = new TreeSet<>();
     private long dueNs;
 
-    private record Standby(int node, Offer.Id offer) {}
+    private record Standby(int node, StandbyState.Id offer) {}
 
     Standbys(Network network, long nowNs) {
         this.network = network;
         dueNs = nowNs;
     }
 
-    void hear(int node, Report.Standbys report, Course course) {
+    void hear(int node, Report.Standbys report, ExecutionState course) {
         wanted.addAll(report.wanted());
-        for (Offer.Id offer : report.held()) {
+        for (StandbyState.Id offer : report.held()) {
             Standby known = byShard.get(offer.shard());
             if (isCurrent(offer, course)
                     && (known == null || !isCurrent(known.offer, course) || known.offer.number() < offer.number())) {
@@ -42,7 +42,7 @@ final class Standbys {
     }
 
     /** Returns the successor of each shard that has one. */
-    Map<Integer, Integer> successors(Course course) {
+    Map<Integer, Integer> successors(ExecutionState course) {
         byShard.values().removeIf(standby -> !isCurrent(standby.offer, course));
         Map<Integer, Integer> nodes = new TreeMap<>();
         byShard.forEach((shard, standby) -> nodes.put(shard, standby.node));
@@ -55,23 +55,23 @@ final class Standbys {
     }
 
     /** A shard that gets no answer asks again. */
-    void name(Map<Integer, Integer> nodesByShard, Course course, long nowNs) {
+    void name(Map<Integer, Integer> nodesByShard, ExecutionState course, long nowNs) {
         nodesByShard.forEach((shard, node) -> {
             var _ = expect(shard, node, course);
             network.toHost(
                     course.shards().get(shard).owner().node(),
-                    new Direction.Successors(List.of(new Succession(shard, node)), false).toPacket());
+                    new Direction.Successors(List.of(new StandbyAssignment(shard, node)), false).toPacket());
         });
         wanted.clear();
         dueNs = nowNs + GAP_NS_PER_SHARD * course.shards().size();
     }
 
     /** Has nodes fetch the committed checkpoints of shards that are likely to be lost, unless they are their successors already. */
-    void prepare(Map<Integer, Integer> nodesByShard, Course course) {
+    void prepare(Map<Integer, Integer> nodesByShard, ExecutionState course) {
         nodesByShard.forEach((shard, node) -> {
             Standby known = byShard.get(shard);
             if (known == null || known.node != node) {
-                var offer = new Offer(
+                var offer = new StandbyState(
                         expect(shard, node, course),
                         course.epoch(),
                         false,
@@ -84,13 +84,14 @@ final class Standbys {
     }
 
     /** Takes a node to be a shard's successor, until some host reports otherwise. */
-    private Offer.Id expect(int shard, int node, Course course) {
-        var id = new Offer.Id(shard, course.shards().get(shard).owner().incarnation(), Offer.Id.BY_COORDINATOR);
+    private StandbyState.Id expect(int shard, int node, ExecutionState course) {
+        var id = new StandbyState.Id(
+                shard, course.shards().get(shard).owner().incarnation(), StandbyState.Id.BY_COORDINATOR);
         byShard.put(shard, new Standby(node, id));
         return id;
     }
 
-    private static boolean isCurrent(Offer.Id offer, Course course) {
+    private static boolean isCurrent(StandbyState.Id offer, ExecutionState course) {
         return course.shards().get(offer.shard()).owner().incarnation() == offer.incarnation();
     }
 }

@@ -1,7 +1,7 @@
 package idem.engine.coordinator;
 
-import idem.engine.protocol.Census;
 import idem.engine.protocol.Publications;
+import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
 import java.util.List;
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streak how many epochs in a row, up to {@code epoch}, had this census and nobody busy
  */
-record TerminationDetector(int epoch, Census census, int streak) {
-    static final TerminationDetector UNKNOWN = new TerminationDetector(-1, Census.NOTHING, 0);
+record TerminationDetector(int epoch, TerminationCounts census, int streak) {
+    static final TerminationDetector UNKNOWN = new TerminationDetector(-1, TerminationCounts.NOTHING, 0);
 
     /** Adds the next epoch's census. Counts can repeat after a rollback, so start afresh after any change of owners. */
-    TerminationDetector then(int nextEpoch, Census next) {
+    TerminationDetector then(int nextEpoch, TerminationCounts next) {
         if (next.busy() > 0) {
             return new TerminationDetector(nextEpoch, next, 0);
         }

@@ -6,7 +6,7 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Retention;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.NewOwners;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.RunState;
 import idem.engine.run.ShardRecord;
@@ -42,7 +42,7 @@ final class Views {
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
-        Course course = state.course();
+        ExecutionState course = state.course();
         Changes changes = changesBySince.computeIfAbsent(since, this::changesSince);
         List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
         List<BlobRef> packs = since == 0 ? state.packs() : List.of();
@@ -68,7 +68,7 @@ final class Views {
         return retentionsByNode.getOrDefault(node, Retention.EVERYTHING);
     }
 
-    private static Map<Integer, List<Long>> layersByDisk(Course course) {
+    private static Map<Integer, List<Long>> layersByDisk(ExecutionState course) {
         Map<Integer, List<Long>> layers = new HashMap<>();
         for (ShardRecord shard : course.shards()) {
             for (Layer layer : shard.checkpoint()) {

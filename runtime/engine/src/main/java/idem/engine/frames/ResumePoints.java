@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Finds the code that a {@link Continuation} names. Keep one for each loaded program; threads may share it. */
 public final class ResumePoints {
     private static final MethodType TYPE =
-            MethodType.fromMethodDescriptorString(ResumeCopy.DESCRIPTOR, Strand.class.getClassLoader());
+            MethodType.fromMethodDescriptorString(ResumeCopy.DESCRIPTOR, ContinuationContext.class.getClassLoader());
 
     private final ClassLoader program;
     private final Map<String, MethodHandle> copies = new ConcurrentHashMap<>();

@@ -44,7 +44,7 @@ final class StackCheck {
         ClassLoader loader = owner.getClassLoader();
         return loader != null
                 && !loader.equals(ClassLoader.getPlatformClassLoader())
-                && !loader.equals(Strand.class.getClassLoader())
+                && !loader.equals(ContinuationContext.class.getClassLoader())
                 && !(owner.isHidden() && owner.getName().contains("$$Lambda/"));
     }
 }

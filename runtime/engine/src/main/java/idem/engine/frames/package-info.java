@@ -15,7 +15,7 @@
  * total += (Long) value;
  * }</pre>
  *
- * and the method gains a second copy that starts by loading what was saved. A {@link idem.engine.frames.Strand} gathers
+ * and the method gains a second copy that starts by loading what was saved. A {@link idem.engine.frames.ContinuationContext} gathers
  * the saved frames into a {@link idem.engine.frames.Continuation}, and later runs them, innermost first.
  *
  * <p>Costs: one load and branch after a call that may suspend, and one decrement and branch for each turn of a loop that

@@ -45,7 +45,7 @@ public final class FutureTable {
 
     private final RecentCells recent = new RecentCells();
     private final BorrowedParts borrowed = new BorrowedParts(this);
-    private final Sightings sightings = new Sightings();
+    private final ObservedValues observedValues = new ObservedValues();
 
     /** Hears of changes that other shards may care about. */
     public interface Listener {
@@ -86,7 +86,7 @@ public final class FutureTable {
     /** Returns the future of a request that an object of this shard is sending. */
     public Cell call(FutureName name, String callee, String method) {
         Cell cell = mention(name, callee, method);
-        sightings.made(name);
+        observedValues.made(name);
         cell.unanswered++;
         cell.foundAfterReplay = true;
         releaseIfDone(name, cell);
@@ -127,7 +127,7 @@ public final class FutureTable {
                 earlier.escaped = true;
                 settle(earlier, cell.words, cell.nested, cell.forward);
             }
-            sightings.compare(cell);
+            observedValues.compare(cell);
             listener.available(cell);
         }
     }
@@ -155,7 +155,7 @@ public final class FutureTable {
 
     /** Reads what a {@link CellWriter} wrote, learning any values from it, and returns the cells by index. */
     public Cell[] absorb(WordCursor in) {
-        return absorb(in, Parcel.NO_LARGE_VALUE);
+        return absorb(in, ValueBatch.NO_LARGE_VALUE);
     }
 
     Cell[] absorb(WordCursor in, int[] largeValue) {
@@ -198,19 +198,19 @@ public final class FutureTable {
         return borrowed;
     }
 
-    public Sightings sightings() {
-        return sightings;
+    public ObservedValues sightings() {
+        return observedValues;
     }
 
     /** Takes what another shard saw of one of this shard's futures, before this copy started. */
-    public void hear(Sightings.Sighting sighting) {
-        sightings.hear(sighting);
-        sightings.compare(settled(sighting.name()));
+    public void hear(ObservedValues.Sighting sighting) {
+        observedValues.hear(sighting);
+        observedValues.compare(settled(sighting.name()));
     }
 
     /** Hears of a commit. What others have seen is kept for as long as a replay may yet give that future a value. */
     public void commitSightings(Predicate<FutureName> isYetToBeMade) {
-        sightings.commit(name -> {
+        observedValues.commit(name -> {
             Cell cell = cells.get(name);
             return cell == null ? isYetToBeMade.test(name) : cell.end().words == null;
         });
@@ -218,7 +218,7 @@ public final class FutureTable {
 
     /** Says whether this shard has compared all the values that others have seen, and that its replay will get to. */
     public boolean hasComparedSightings(Predicate<FutureName> isYetToBeMade) {
-        return sightings.areCompared(
+        return observedValues.areCompared(
                 name -> {
                     Cell cell = cells.get(name);
                     if (cell == null) {
@@ -255,7 +255,7 @@ public final class FutureTable {
      * @return the large values and links that this shard may still read or pass on, and that their homes must therefore keep
      */
     public Set<FutureName> save(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred) {
-        sightings.compareAll(this::settled);
+        observedValues.compareAll(this::settled);
         var flags = new WordBuffer();
         // Only those that its objects and queues lead to. Homes that kept links for each other's sake would be slow to
         // forget.
@@ -300,7 +300,7 @@ public final class FutureTable {
         // Each is an array by itself, so that its chunks stay the same whatever comes before it.
         held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
-        sightings.write(out, deferred == null);
+        observedValues.write(out, deferred == null);
         links.forEach(link -> inUse.add(link.name()));
         indirect = new LinkedHashSet<>(held.largeInUse());
         indirect.removeIf(name -> isHome.test(name.caller()) || inUse.contains(name));
@@ -340,7 +340,7 @@ public final class FutureTable {
             cells.put(cell.name(), cell);
         }
         cells.values().removeIf(FutureTable::isDone);
-        sightings.read(in);
+        observedValues.read(in);
     }
 
     /** Returns this shard's own future of that name, if it is settled and still kept. */
@@ -546,12 +546,12 @@ public final class FutureTable {
         }
         cell.wakeWaiters();
         if (isHome.test(cell.caller())) {
-            sightings.compare(cell);
+            observedValues.compare(cell);
             listener.available(cell);
             return;
         }
         if (words != null) {
-            sightings.see(cell.name(), words);
+            observedValues.see(cell.name(), words);
         }
         recent.offer(cell);
         if (cells.get(cell.name()) == cell) {

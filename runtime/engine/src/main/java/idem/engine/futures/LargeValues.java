@@ -17,23 +17,23 @@ final class LargeValues {
 
     private long unaccountedBytes;
 
-    private record Kept(Parcel parcel, BitSet shards) {}
+    private record Kept(ValueBatch parcel, BitSet shards) {}
 
     /**
      * Keeps a parcel for {@code shards}, and returns it with the copy of its value that the node has already, if any.
      *
      * @param atHome whether the value's home is on this node, and so accounts for the same array
      */
-    Parcel keep(Parcel parcel, BitSet shards, boolean atHome) {
+    ValueBatch keep(ValueBatch parcel, BitSet shards, boolean atHome) {
         FutureName name = parcel.names().getFirst();
         Kept earlier = kept.get(name);
         var holders = (BitSet) shards.clone();
-        Parcel shared = parcel;
+        ValueBatch shared = parcel;
         if (earlier != null) {
             holders.or(earlier.shards);
             int[] value = earlier.parcel.largeValue();
             if (earlier.parcel.origin().equals(parcel.origin()) || Arrays.equals(value, parcel.largeValue())) {
-                shared = new Parcel(
+                shared = new ValueBatch(
                         parcel.origin(), parcel.names(), parcel.goodUntil(), parcel.contents(), value, parcel.chain());
             }
         } else if (holders.isEmpty()) {
@@ -46,7 +46,7 @@ final class LargeValues {
     }
 
     @Nullable
-    Parcel find(FutureName name) {
+    ValueBatch find(FutureName name) {
         Kept found = kept.get(name);
         return found == null ? null : found.parcel;
     }

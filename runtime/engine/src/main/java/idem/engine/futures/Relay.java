@@ -47,9 +47,9 @@ public final class Relay {
     private final Map<FutureName, Set<Integer>> wantedBy = new HashMap<>();
 
     /** For shards that see a future just after its value came, so that it need not come again. */
-    private final Map<FutureName, Parcel> recent = new HashMap<>();
+    private final Map<FutureName, ValueBatch> recent = new HashMap<>();
 
-    private final Deque<Parcel> recentOldestFirst = new ArrayDeque<>();
+    private final Deque<ValueBatch> recentOldestFirst = new ArrayDeque<>();
 
     /** A node in the middle of a tree is not the home, so those below it would not know to ask again. */
     private final Deque<Sent> recentSends = new ArrayDeque<>();
@@ -71,9 +71,9 @@ public final class Relay {
         /** Says whether a node owns any shard. One that has failed soon doesn't. */
         boolean isOwner(int node);
 
-        boolean isFencedOff(Parcel.Origin origin);
+        boolean isFencedOff(ValueBatch.Origin origin);
 
-        void deliver(Parcel parcel, BitSet shards);
+        void deliver(ValueBatch parcel, BitSet shards);
     }
 
     public Relay(int self, Network network, Surroundings surroundings) {
@@ -89,9 +89,9 @@ public final class Relay {
             wantedBy.computeIfPresent(name, (_, shards) -> shards.remove(shard) && shards.isEmpty() ? null : shards);
         }
         List<FutureName> fresh = new ArrayList<>();
-        Parcel delivered = null;
+        ValueBatch delivered = null;
         for (FutureName name : wanted) {
-            Parcel parcel = recent.containsKey(name) ? recent.get(name) : large.find(name);
+            ValueBatch parcel = recent.containsKey(name) ? recent.get(name) : large.find(name);
             if (parcel == null || parcel.goodUntil() < checkpointed || surroundings.isFencedOff(parcel.origin())) {
                 Set<Integer> shards = wantedBy.computeIfAbsent(name, _ -> new TreeSet<>());
                 if (shards.add(shard) && shards.size() == 1) {
@@ -133,7 +133,7 @@ public final class Relay {
         for (int left = in.getInt(); left > 0; left--) {
             below.add(in.getInt());
         }
-        Parcel parcel = Parcel.read(in);
+        ValueBatch parcel = ValueBatch.read(in);
         spread(parcel, below);
         deliver(parcel);
     }
@@ -142,7 +142,7 @@ public final class Relay {
     public void receiveReferral(byte[] packet) {
         WordCursor in = new WordCursor(packet).seek(1);
         int node = in.getInt();
-        Parcel parcel = takeReferral(node, FutureName.read(in));
+        ValueBatch parcel = takeReferral(node, FutureName.read(in));
         if (parcel != null) {
             spread(parcel, List.of(node));
         }
@@ -196,7 +196,7 @@ public final class Relay {
         return large.takeUnaccountedBytes();
     }
 
-    void spread(Parcel parcel, List<Integer> subscribers) {
+    void spread(ValueBatch parcel, List<Integer> subscribers) {
         List<Integer> nodes = subscribers.stream().filter(node -> node != self).toList();
         boolean small = parcel.words() <= SMALL_WORDS;
         List<Integer> rest = small && nodes.size() > 1 ? sendByFirstHops(parcel, nodes) : nodes;
@@ -213,7 +213,7 @@ public final class Relay {
      * Has each subscriber serve those whose packets would pass through it anyway, so that the tree adds no hop to the
      * network's own. Returns the nodes that are left.
      */
-    private List<Integer> sendByFirstHops(Parcel parcel, List<Integer> nodes) {
+    private List<Integer> sendByFirstHops(ValueBatch parcel, List<Integer> nodes) {
         Set<Integer> rest = new LinkedHashSet<>(nodes);
         Map<Integer, List<Integer>> behind = new LinkedHashMap<>();
         for (int node : nodes) {
@@ -232,7 +232,7 @@ public final class Relay {
     }
 
     /** A node may have subscribed long before it failed, so only one that still owns shards is trusted to pass a value on. */
-    private void sendDown(Parcel parcel, List<Integer> subtree) {
+    private void sendDown(ValueBatch parcel, List<Integer> subtree) {
         for (int i = 0; i < subtree.size(); i++) {
             int node = subtree.get(i);
             if (isOwner(node)) {
@@ -243,7 +243,7 @@ public final class Relay {
         }
     }
 
-    private void send(Parcel parcel, int node, List<Integer> below) {
+    private void send(ValueBatch parcel, int node, List<Integer> below) {
         var out = new WordBuffer().putInt(PacketKind.VALUES.code()).putInt(below.size());
         below.forEach(out::putInt);
         var sent = new Sent(node, parcel.toPacket(out));
@@ -254,13 +254,13 @@ public final class Relay {
     }
 
     /** Returns the parcel, if it can be passed on now. */
-    private synchronized @Nullable Parcel takeReferral(int node, FutureName name) {
+    private synchronized @Nullable ValueBatch takeReferral(int node, FutureName name) {
         if (node == self) {
             subscribe(wantedBy.containsKey(name) ? List.of(name) : List.of());
             return null;
         }
-        Parcel kept = large.find(name);
-        Parcel parcel = kept == null || surroundings.isFencedOff(kept.origin()) ? null : kept;
+        ValueBatch kept = large.find(name);
+        ValueBatch parcel = kept == null || surroundings.isFencedOff(kept.origin()) ? null : kept;
         if (parcel == null && wantedBy.containsKey(name)) {
             large.refer(name, node);
         } else if (parcel == null) {
@@ -276,7 +276,7 @@ public final class Relay {
         recentSends.addLast(sent);
     }
 
-    private void deliver(Parcel parcel) {
+    private void deliver(ValueBatch parcel) {
         List<Integer> referred = deliverHere(parcel);
         if (!referred.isEmpty()) {
             spread(parcel, referred);
@@ -284,7 +284,7 @@ public final class Relay {
     }
 
     /** Returns the nodes that were referred here for the parcel. */
-    private synchronized List<Integer> deliverHere(Parcel parcel) {
+    private synchronized List<Integer> deliverHere(ValueBatch parcel) {
         if (surroundings.isFencedOff(parcel.origin())) {
             // Whoever wants it has subscribed again.
             return List.of();
@@ -301,26 +301,26 @@ public final class Relay {
         if (parcel.isLarge()) {
             return large.takeReferred(parcel.names().getFirst());
         }
-        if (parcel.goodUntil() == Parcel.FOR_EVER) {
+        if (parcel.goodUntil() == ValueBatch.FOR_EVER) {
             remember(parcel.withoutChain());
         }
         return List.of();
     }
 
-    private void hand(Parcel parcel, BitSet shards) {
+    private void hand(ValueBatch parcel, BitSet shards) {
         surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards, isAtHome(parcel, shards)) : parcel, shards);
     }
 
     /** A host with no shard that wants it may not have its program or a view yet, and so can't tell. */
-    private boolean isAtHome(Parcel parcel, BitSet wanting) {
+    private boolean isAtHome(ValueBatch parcel, BitSet wanting) {
         return !wanting.isEmpty()
                 && surroundings.nodeOf(surroundings.homeShard(parcel.names().getFirst())) == self;
     }
 
-    private void remember(Parcel parcel) {
+    private void remember(ValueBatch parcel) {
         while (!recentOldestFirst.isEmpty()
                 && (recentWords > RECENT_WORDS || recentOldestFirst.size() >= RECENT_PARCELS)) {
-            Parcel oldest = recentOldestFirst.removeFirst();
+            ValueBatch oldest = recentOldestFirst.removeFirst();
             recentWords -= oldest.contents().length;
             oldest.names().forEach(recent::remove);
         }

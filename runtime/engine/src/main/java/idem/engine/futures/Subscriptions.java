@@ -36,7 +36,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private static final int KEPT_CELL_BYTES = 200;
 
     private final int shard;
-    private final Parcel.Origin origin;
+    private final ValueBatch.Origin origin;
     private final Relay relay;
     private final Tracer tracer;
     private final LongSupplier nanoClock;
@@ -47,7 +47,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private final Map<FutureName, Set<Integer>> subscribers = new HashMap<>();
     private final Map<Set<Integer>, List<Cell>> due = new LinkedHashMap<>();
     private final Map<Set<Integer>, @Nullable Cause> dueBecause = new HashMap<>();
-    private final Map<FutureName, Audience> audiences = new HashMap<>();
+    private final Map<FutureName, SubscriberTree> audiences = new HashMap<>();
     private final Map<FutureName, Integer> pinnedIn = new HashMap<>();
 
     /** For each future, the shards that have pinned it indirectly, and the latest epoch in which each did. */
@@ -74,7 +74,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private long keptBytesAtCheckpoint;
 
     public Subscriptions(
-            Parcel.Origin origin, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
+            ValueBatch.Origin origin, Relay relay, Tracer tracer, LongSupplier nanoClock, BooleanSupplier dismissed) {
         this.origin = origin;
         shard = origin.shard();
         this.relay = relay;
@@ -142,7 +142,7 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     /** Opens a parcel, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
-    public void receive(Parcel parcel, boolean fencedOff, int checkpointed, FutureTable table) {
+    public void receive(ValueBatch parcel, boolean fencedOff, int checkpointed, FutureTable table) {
         if (!fencedOff && (checkpointed <= parcel.goodUntil() || wasForeseen(parcel))) {
             Cell[] _ = table.absorb(new WordCursor(parcel.contents()), parcel.largeValue());
         } else {
@@ -315,32 +315,32 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     /** A large value may take longer to come than an epoch lasts, every time. A small one gets through in a batch. */
-    private void foresee(Parcel late, int checkpointed) {
+    private void foresee(ValueBatch late, int checkpointed) {
         if (late.isLarge()) {
             var pinnedAfter = foreseen.computeIfAbsent(late.names().getFirst(), _ -> new LinkedHashMap<>());
             late.lacking().forEach(name -> pinnedAfter.putIfAbsent(name, checkpointed));
         }
     }
 
-    private boolean wasForeseen(Parcel parcel) {
+    private boolean wasForeseen(ValueBatch parcel) {
         var pinnedAfter = parcel.isLarge() ? foreseen.get(parcel.names().getFirst()) : null;
         return pinnedAfter != null
                 && parcel.lacking().stream()
-                        .allMatch(name -> pinnedAfter.getOrDefault(name, Parcel.FOR_EVER) <= parcel.goodUntil());
+                        .allMatch(name -> pinnedAfter.getOrDefault(name, ValueBatch.FOR_EVER) <= parcel.goodUntil());
     }
 
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {
         List<Cell> small = cells.stream().filter(cell -> !cell.large).toList();
         if (!small.isEmpty()) {
-            relay.spread(Parcel.ofSmall(origin, small, checkpointed, chain), nodes);
+            relay.spread(ValueBatch.ofSmall(origin, small, checkpointed, chain), nodes);
         }
         cells.stream()
                 .filter(cell -> cell.large)
                 .distinct()
-                .forEach(cell -> relay.spread(Parcel.ofLarge(origin, cell, checkpointed, chain), nodes));
+                .forEach(cell -> relay.spread(ValueBatch.ofLarge(origin, cell, checkpointed, chain), nodes));
     }
 
-    private Audience audienceOf(Cell cell) {
-        return audiences.computeIfAbsent(cell.name(), _ -> new Audience());
+    private SubscriberTree audienceOf(Cell cell) {
+        return audiences.computeIfAbsent(cell.name(), _ -> new SubscriberTree());
     }
 }

@@ -3,7 +3,7 @@ package idem.engine.host;
 import idem.engine.ports.Network;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
-import idem.engine.shard.Surroundings;
+import idem.engine.shard.ShardEnvironment;
 import idem.engine.tasks.Borrowing;
 import idem.engine.tasks.NextTask;
 import idem.engine.tasks.TaskLoan;
@@ -28,7 +28,7 @@ final class Borrower {
         this.scheduler = scheduler;
     }
 
-    void borrow(int lender, TaskLoan.Out loan, Surroundings world) {
+    void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world) {
         new Job(lender, loan, world).queue();
     }
 
@@ -53,13 +53,13 @@ final class Borrower {
     private final class Job {
         private final int lender;
         private final long taskNs;
-        private final Surroundings world;
+        private final ShardEnvironment world;
         private final Borrowing tasks;
         private final TaskRunner runner;
         private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
         private long sliceEndNs;
 
-        Job(int lender, TaskLoan.Out loan, Surroundings world) {
+        Job(int lender, TaskLoan.Out loan, ShardEnvironment world) {
             this.lender = lender;
             this.world = world;
             taskNs = loan.taskNs();

@@ -1,8 +1,8 @@
 package idem.engine.host;
 
-import idem.engine.channels.Arrivals;
+import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.FusedShards;
-import idem.engine.futures.Parcel;
+import idem.engine.futures.ValueBatch;
 import idem.engine.shard.Shard;
 import idem.engine.shard.Tuning;
 import java.util.ArrayDeque;
@@ -113,7 +113,7 @@ final class FusedSlice implements FusedShards {
     }
 
     @Override
-    public @Nullable Arrivals visit(int shard) {
+    public @Nullable BatchReceiver visit(int shard) {
         Member member = members.get(shard);
         if (member == null || !member.entered) {
             return null;
@@ -122,7 +122,9 @@ final class FusedSlice implements FusedShards {
         visited = member;
         if (member.lastVisitor != sender) {
             member.lastVisitor = sender;
-            member.runner.bystander().hearFrom(new Parcel.Origin(sender.shard.index(), sender.runner.incarnation()));
+            member.runner
+                    .bystander()
+                    .hearFrom(new ValueBatch.Origin(sender.shard.index(), sender.runner.incarnation()));
         }
         return member.shard.arrivals();
     }

@@ -1,11 +1,11 @@
 package idem.engine.host;
 
-import idem.engine.insight.Effort;
-import idem.engine.insight.Glance;
+import idem.engine.insight.CoreActivity;
+import idem.engine.insight.CoreUsage;
 import idem.engine.insight.HostView;
-import idem.engine.insight.Occupation;
-import idem.engine.insight.Silence;
-import idem.engine.insight.Tally;
+import idem.engine.insight.ObjectSummary;
+import idem.engine.insight.SummaryBuilder;
+import idem.engine.insight.UnresponsiveShard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -45,19 +45,19 @@ final class Inspector {
     /** Asks every shard to describe itself, and answers within a second whether or not they all do. */
     CompletableFuture<HostView> inspect(Map<Integer, ShardRunner> live, long backlogBytes, boolean backlogFull) {
         Map<Integer, ShardRunner> runners = new TreeMap<>(live);
-        Map<String, Double> coresByObject = profile.coresByName(Occupation::object);
-        Effort effort = profile.effort();
+        Map<String, Double> coresByObject = profile.coresByName(CoreActivity::object);
+        CoreUsage effort = profile.effort();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - committedNs);
-        var tally = new Tally();
-        profile.coresByName(Occupation::type).forEach(tally::addCores);
+        var tally = new SummaryBuilder();
+        profile.coresByName(CoreActivity::type).forEach(tally::addCores);
 
-        Map<Integer, CompletableFuture<Glance>> asked = new TreeMap<>();
+        Map<Integer, CompletableFuture<ObjectSummary>> asked = new TreeMap<>();
         runners.forEach((shard, runner) -> asked.put(shard, ask(runner, coresByObject)));
         return CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> {
-                    List<Silence> silent = new ArrayList<>();
+                    List<UnresponsiveShard> silent = new ArrayList<>();
                     runners.forEach((shard, runner) -> {
-                        CompletableFuture<Glance> answer = Objects.requireNonNull(asked.get(shard));
+                        CompletableFuture<ObjectSummary> answer = Objects.requireNonNull(asked.get(shard));
                         if (answer.isCompletedExceptionally()) {
                             silent.add(runner.silence(shard));
                         } else {
@@ -69,8 +69,8 @@ final class Inspector {
                 });
     }
 
-    private static CompletableFuture<Glance> ask(ShardRunner runner, Map<String, Double> coresByObject) {
-        var answer = new CompletableFuture<Glance>();
+    private static CompletableFuture<ObjectSummary> ask(ShardRunner runner, Map<String, Double> coresByObject) {
+        var answer = new CompletableFuture<ObjectSummary>();
         // A shard that comes to the question too late skips it. An error is not caught, since no shard may outlive one.
         runner.send(shard -> {
             try {

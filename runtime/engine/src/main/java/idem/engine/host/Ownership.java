@@ -2,7 +2,7 @@ package idem.engine.host;
 
 import idem.engine.protocol.Direction;
 import idem.engine.run.Owner;
-import idem.engine.shard.Outlook;
+import idem.engine.shard.RunView;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** What a host knows of the run's epoch and of who owns which shard. The host changes it under its own lock, and any thread may read it. */
 final class Ownership {
-    private volatile Outlook outlook = Outlook.UNKNOWN;
+    private volatile RunView outlook = RunView.UNKNOWN;
 
     /** It is replaced, and never changed. */
     private volatile BitSet ownerNodes = new BitSet();
@@ -33,11 +33,11 @@ final class Ownership {
     }
 
     /** Works out the outlook that a view leads to, and changes nothing. */
-    Outlook after(Direction.Standing standing, Map<Integer, Owner> changes) {
-        return new Outlook(standing, changes.isEmpty() ? owners() : ownersAfter(changes));
+    RunView after(Direction.Standing standing, Map<Integer, Owner> changes) {
+        return new RunView(standing, changes.isEmpty() ? owners() : ownersAfter(changes));
     }
 
-    void see(Outlook next) {
+    void see(RunView next) {
         outlook = next;
     }
 

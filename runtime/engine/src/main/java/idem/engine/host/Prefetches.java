@@ -2,7 +2,7 @@ package idem.engine.host;
 
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
-import idem.engine.protocol.Offer;
+import idem.engine.protocol.StandbyState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ final class Prefetches {
     private final long roomBytes;
     private final Map<Integer, Prefetch> byShard = new TreeMap<>();
 
-    private record Prefetch(Offer offer, Map<BlobRef, CompletableFuture<byte[]>> fetches, long sinceNs) {
+    private record Prefetch(StandbyState offer, Map<BlobRef, CompletableFuture<byte[]>> fetches, long sinceNs) {
         boolean isComplete() {
             return fetches.values().stream().allMatch(fetch -> fetch.state() == CompletableFuture.State.SUCCESS);
         }
@@ -41,7 +41,7 @@ final class Prefetches {
     }
 
     /** Returns a future that completes once all is here. It fails if there is no room, or a layer can't be had. */
-    CompletableFuture<?> begin(Offer offer) {
+    CompletableFuture<?> begin(StandbyState offer) {
         int shard = offer.id().shard();
         if (!offer.moving() && bytesBesides(shard) + bytesOf(offer.layers()) > roomBytes) {
             forget(shard);
@@ -53,7 +53,7 @@ final class Prefetches {
     }
 
     /** Returns the latest offer of a shard, if all of it is here. */
-    Optional<Offer> complete(int shard) {
+    Optional<StandbyState> complete(int shard) {
         return Optional.ofNullable(byShard.get(shard))
                 .filter(Prefetch::isComplete)
                 .map(Prefetch::offer);
@@ -75,7 +75,7 @@ final class Prefetches {
     }
 
     /** Lists what is here of the shards that are not about to come. */
-    List<Offer.Id> standbys() {
+    List<StandbyState.Id> standbys() {
         return byShard.values().stream()
                 .filter(prefetch -> !prefetch.offer.moving() && prefetch.isComplete())
                 .map(prefetch -> prefetch.offer.id())

@@ -1,7 +1,7 @@
 package idem.engine.host;
 
-import idem.engine.insight.Effort;
-import idem.engine.insight.Occupation;
+import idem.engine.insight.CoreActivity;
+import idem.engine.insight.CoreUsage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -15,31 +15,31 @@ import java.util.function.Function;
 final class Profile {
     private static final int TICKS_KEPT = 250;
 
-    private final ArrayDeque<List<Occupation>> ticks = new ArrayDeque<>();
+    private final ArrayDeque<List<CoreActivity>> ticks = new ArrayDeque<>();
 
-    void add(List<Occupation> seen) {
+    void add(List<CoreActivity> seen) {
         if (ticks.size() == TICKS_KEPT) {
             ticks.removeFirst();
         }
         ticks.addLast(seen);
     }
 
-    Effort effort() {
-        Map<Occupation.Stage, Double> cores = coresBy(Occupation::stage);
-        return new Effort(
-                cores.getOrDefault(Occupation.Stage.OBJECTS, 0.0),
-                cores.getOrDefault(Occupation.Stage.MESSAGES, 0.0),
-                cores.getOrDefault(Occupation.Stage.CHECKPOINT, 0.0));
+    CoreUsage effort() {
+        Map<CoreActivity.Stage, Double> cores = coresBy(CoreActivity::stage);
+        return new CoreUsage(
+                cores.getOrDefault(CoreActivity.Stage.OBJECTS, 0.0),
+                cores.getOrDefault(CoreActivity.Stage.MESSAGES, 0.0),
+                cores.getOrDefault(CoreActivity.Stage.CHECKPOINT, 0.0));
     }
 
     /** Returns the average number of cores taken by each object or class, as {@code name} chooses. */
-    Map<String, Double> coresByName(Function<Occupation, String> name) {
+    Map<String, Double> coresByName(Function<CoreActivity, String> name) {
         Map<String, Double> cores = coresBy(name);
         cores.remove("");
         return cores;
     }
 
-    private <K> Map<K, Double> coresBy(Function<Occupation, K> key) {
+    private <K> Map<K, Double> coresBy(Function<CoreActivity, K> key) {
         Map<K, Double> cores = new HashMap<>();
         ticks.forEach(seen -> seen.forEach(occupation -> cores.merge(key.apply(occupation), 1.0, Double::sum)));
         cores.replaceAll((_, samples) -> samples / ticks.size());

@@ -2,10 +2,10 @@ package idem.engine.host;
 
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Network;
-import idem.engine.protocol.Agreement;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.Exposure;
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.WorkAtRisk;
 import idem.engine.run.Progress;
 import java.util.Collection;
 import java.util.List;
@@ -129,7 +129,7 @@ final class Reporter {
                 .toList();
         List<Report.Checkpoint> stored =
                 checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
-        Agreement agreement = agreementOf(runners);
+        ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
         network.toCoordinator(new Report.Status(
                         standing.epoch(),
@@ -151,8 +151,8 @@ final class Reporter {
     }
 
     /** A shard that has yet to hear of a commit would overstate its part. */
-    private Exposure exposureOf(Collection<ShardRunner> runners) {
-        Exposure exposure = Exposure.NONE;
+    private WorkAtRisk exposureOf(Collection<ShardRunner> runners) {
+        WorkAtRisk exposure = WorkAtRisk.NONE;
         for (ShardRunner runner : runners) {
             exposure = exposure.plus(
                     runner.isYetToTrim(standing.epoch()) ? 0 : runner.status().exposureNs());
@@ -160,11 +160,11 @@ final class Reporter {
         return statusesOf(runners).anyMatch(ShardStatus::isAhead) ? exposure.whileAhead() : exposure;
     }
 
-    private static Agreement agreementOf(Collection<ShardRunner> runners) {
+    private static ReplayAgreement agreementOf(Collection<ShardRunner> runners) {
         return runners.stream()
                 .map(ShardRunner::agreement)
-                .reduce(Agreement::plus)
-                .orElse(Agreement.NONE);
+                .reduce(ReplayAgreement::plus)
+                .orElse(ReplayAgreement.NONE);
     }
 
     private static long lendableNs(Collection<ShardRunner> runners) {

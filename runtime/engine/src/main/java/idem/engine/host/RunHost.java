@@ -4,21 +4,21 @@ import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
-import idem.engine.links.Conveyor;
 import idem.engine.links.Pages;
+import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
-import idem.engine.ports.Room;
+import idem.engine.ports.SharedHeap;
 import idem.engine.ports.Threads;
+import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.Inquiry;
-import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.StandbyState;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
-import idem.engine.shard.Surroundings;
+import idem.engine.shard.ShardEnvironment;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.NodeTrace;
 import idem.engine.trace.RunClock;
@@ -42,30 +42,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunHost implements AutoCloseable {
     static {
-        Breakdowns.rehearse();
+        MachineErrors.rehearse();
     }
 
     private final int node;
     private final BlobRef plan;
     private final Network network;
     private final Borrower borrower;
-    private final Silences silences;
+    private final UnreachablePeers unreachablePeers;
     private final Contention contention;
-    private final Switchboard switchboard;
-    private final Conveyor conveyor;
+    private final PacketRouter packetRouter;
+    private final WriteCoalescer coalescer;
     private final CompletableFuture<byte[]> planFetch;
-    private final CompletableFuture<Surroundings> world;
+    private final CompletableFuture<ShardEnvironment> world;
     private final Relay relay;
-    private final Launcher launcher;
+    private final StateFetcher stateFetcher;
     private final ShardStarter starter;
     private final ViewAdopter adopter;
     private final Reporter reporter;
     private final Inspector inspector;
-    private final Backlog backlog;
+    private final UncommittedBytes backlog;
     private final Runners runners = new Runners();
     private final Ownership ownership = new Ownership();
     private final Lifecycle lifecycle = new Lifecycle();
-    private final Expenses expenses = new Expenses();
+    private final CheckpointCosts expenses = new CheckpointCosts();
 
     /** Why a view was only half adopted, if one was. The next tick takes it for a lack of memory. */
     private @Nullable OutOfMemoryError cutShort;
@@ -107,21 +107,21 @@ public final class RunHost implements AutoCloseable {
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, nanoClock);
         borrower = new Borrower(network, scheduler);
-        silences = new Silences(network, nanoClock);
+        unreachablePeers = new UnreachablePeers(network, nanoClock);
         contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
-        switchboard = new Switchboard(node, network, silences, runClock, runners);
-        conveyor = new Conveyor(node, switchboard, runners::awaitsTurn, nanoClock);
-        backlog = new Backlog(settings.backlogBytes(), pages, blobs::trailingBytes);
-        relay = new Relay(node, network, new RelaySurroundings(this::program, ownership, runners, runClock));
+        packetRouter = new PacketRouter(node, network, unreachablePeers, runClock, runners);
+        coalescer = new WriteCoalescer(node, packetRouter, runners::awaitsTurn, nanoClock);
+        backlog = new UncommittedBytes(settings.backlogBytes(), pages, blobs::trailingBytes);
+        relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
         var bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
-                bytes -> new Surroundings(
+                bytes -> new ShardEnvironment(
                         loader.apply(bytes),
-                        switchboard,
-                        conveyor,
+                        packetRouter,
+                        coalescer,
                         blobs,
                         bundler,
                         relay,
@@ -131,8 +131,8 @@ public final class RunHost implements AutoCloseable {
                         nanoClock,
                         settings.tuning()),
                 workers);
-        launcher = new Launcher(world, blobs, nanoClock, settings.standbyBytes());
-        starter = new ShardStarter(world, launcher, network, backlog, settings, this::outOfMemory);
+        stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
+        starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);
         var oversight = new Oversight();
         adopter = new ViewAdopter(
                 node,
@@ -140,9 +140,9 @@ public final class RunHost implements AutoCloseable {
                 runners,
                 (incarnation, birth) -> new ShardRunner(incarnation, birth, scheduler, backlog, oversight),
                 starter,
-                launcher,
+                stateFetcher,
                 runClock,
-                new ViewAdopter.Followers(bundler, backlog, switchboard, reporter, relay, blobs, pages));
+                new ViewAdopter.Followers(bundler, backlog, packetRouter, reporter, relay, blobs, pages));
     }
 
     /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
@@ -151,12 +151,12 @@ public final class RunHost implements AutoCloseable {
     }
 
     /** Tells it of the heap that it shares. Until then it takes that to be endless. */
-    public void useRoom(Room room) {
+    public void useRoom(SharedHeap room) {
         starter.useRoom(room);
     }
 
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
-    public void join(Backlogs others) {
+    public void join(UncommittedBudget others) {
         backlog.join(others);
     }
 
@@ -165,18 +165,18 @@ public final class RunHost implements AutoCloseable {
     }
 
     public void receive(int fromNode, byte[] packet) {
-        silences.heard(fromNode);
+        unreachablePeers.heard(fromNode);
         if (fromNode != node) {
             contention.packetCame();
         }
         switch (PacketKind.of(packet)) {
-            case KNOCK -> silences.answerKnock(fromNode);
+            case KNOCK -> unreachablePeers.answerKnock(fromNode);
             case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
-            case SUBSCRIPTION, BATCH, PROBE, ACK -> switchboard.receive(fromNode, packet);
+            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet);
         }
     }
 
@@ -186,17 +186,17 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         if (lifecycle.state() != HostState.FAILED && !runners.isEmpty() && world.isCompletedExceptionally()) {
-            failUnlessDisabled(Launcher.lost("the program", world.exceptionNow()), world.exceptionNow());
+            failUnlessDisabled(StateFetcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
         if (cutShort != null) {
-            outOfMemory(Breakdowns.describe(cutShort, ""));
+            outOfMemory(MachineErrors.describe(cutShort, ""));
             cutShort = null;
         }
-        launcher.lackOfMemory().ifPresent(thrown -> outOfMemory(Breakdowns.describe(thrown, "")));
-        conveyor.tick();
-        silences.tick();
+        stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
+        coalescer.tick();
+        unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
-        launcher.tick();
+        stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         boolean full = backlog.isFull();
         for (ShardRunner runner : runners.all()) {
@@ -206,7 +206,7 @@ public final class RunHost implements AutoCloseable {
             }
         }
         inspector.tick(runners.all(), ownership.standing().committed());
-        if (reporter.isDue(runners.all(), isCrowded(), silences.unreachable())) {
+        if (reporter.isDue(runners.all(), isCrowded(), unreachablePeers.unreachable())) {
             report();
         }
     }
@@ -238,7 +238,7 @@ public final class RunHost implements AutoCloseable {
         return backlog.passingBytes() + starter.passingBytes();
     }
 
-    /** Estimates the memory of the shards that it {@linkplain Room shelters}, or is empty if the run has no work here. It takes no lock. */
+    /** Estimates the memory of the shards that it {@linkplain SharedHeap shelters}, or is empty if the run has no work here. It takes no lock. */
     public OptionalLong shelteredBytes() {
         return runners.isEmpty() && borrower.running() == 0
                 ? OptionalLong.empty()
@@ -284,7 +284,7 @@ public final class RunHost implements AutoCloseable {
 
     private void failUnlessDisabled(String why, Throwable cause) {
         Consumer<String> action = restart;
-        Optional<String> disabled = Breakdowns.disabledClass(cause);
+        Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
         } else {
@@ -314,8 +314,8 @@ public final class RunHost implements AutoCloseable {
                 named.successions()
                         .forEach(each ->
                                 runners.tell(each.shard(), shard -> shard.nameSuccessor(each.node(), named.moving())));
-            case Direction.Prefetch(Offer offer) -> prefetch(offer);
-            case Direction.Prefetched(Offer.Id id) ->
+            case Direction.Prefetch(StandbyState offer) -> prefetch(offer);
+            case Direction.Prefetched(StandbyState.Id id) ->
                 runners.tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
             case Direction.StoreAgain again ->
                 runners.tell(again.shard(), again.incarnation(), shard -> shard.storeAgain(again.blobs()));
@@ -328,7 +328,8 @@ public final class RunHost implements AutoCloseable {
                 }
             }
             case Direction.OfferAgain again -> runners.tell(again.shard(), again.incarnation(), Shard::offerAgain);
-            case Direction.Inquire(int index, Inquiry inquiry) -> runners.tell(index, shard -> shard.pursue(inquiry));
+            case Direction.Inquire(int index, DeadlockProbe inquiry) ->
+                runners.tell(index, shard -> shard.pursue(inquiry));
             case Direction.Poll(long number) -> {
                 if (reporter.hearPoll(number)) {
                     report();
@@ -362,7 +363,7 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
-    private void prefetch(Offer offer) {
+    private void prefetch(StandbyState offer) {
         if (lifecycle.state() == HostState.RUNNING
                 && !ownership.owners().isEmpty()
                 && !runners.has(offer.id().shard())) {
@@ -385,9 +386,9 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void report() {
-        reporter.report(runners.all(), borrower.owedNs(), isCrowded(), silences.unreachable());
+        reporter.report(runners.all(), borrower.owedNs(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
-        launcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
+        stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
@@ -402,7 +403,7 @@ public final class RunHost implements AutoCloseable {
                 .filter(runner -> runner.getValue().status().wantsSuccessor())
                 .map(Map.Entry::getKey)
                 .toList();
-        List<Offer.Id> held = launcher.prefetches().standbys();
+        List<StandbyState.Id> held = stateFetcher.prefetches().standbys();
         if (!wanted.isEmpty() || !held.isEmpty()) {
             network.toCoordinator(new Report.Standbys(wanted, held).toPacket());
         }
@@ -459,7 +460,7 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void fail(String why, Throwable cause) {
-            if (Breakdowns.isLackOfMemory(cause)) {
+            if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {
                 failUnlessDisabled(why, cause);

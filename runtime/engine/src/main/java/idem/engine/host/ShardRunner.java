@@ -1,18 +1,18 @@
 package idem.engine.host;
 
-import idem.engine.futures.Parcel;
-import idem.engine.insight.Occupation;
-import idem.engine.insight.Silence;
+import idem.engine.futures.ValueBatch;
+import idem.engine.insight.CoreActivity;
+import idem.engine.insight.UnresponsiveShard;
 import idem.engine.placement.ShardLoad;
-import idem.engine.protocol.Agreement;
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.scheduling.Work;
-import idem.engine.shard.Dismissal;
 import idem.engine.shard.Driver;
 import idem.engine.shard.Shard;
-import idem.engine.trace.Birth;
+import idem.engine.shard.ShardCancellation;
+import idem.engine.trace.ShardOrigin;
 import idem.verifier.runtime.Exceptions;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,11 +41,11 @@ final class ShardRunner implements Driver, Contention.Contender {
     private static final int TICKS_BETWEEN_TIMERS = 5;
 
     private final int incarnation;
-    private final Birth birth;
+    private final ShardOrigin birth;
     private final ShardScheduler.Seat workers;
     private final Throttle throttle;
     private final ShardStatus status = new ShardStatus();
-    private final Bystander bystander = new Bystander();
+    private final ReplayCheckProxy replayCheckProxy = new ReplayCheckProxy();
     private final Overseer overseer;
     private final Queue<Consumer<Shard>> events = new ConcurrentLinkedQueue<>();
 
@@ -84,7 +84,8 @@ final class ShardRunner implements Driver, Contention.Contender {
         void fail(String why, Throwable cause);
     }
 
-    ShardRunner(int incarnation, Birth birth, ShardScheduler scheduler, Backlog backlog, Overseer overseer) {
+    ShardRunner(
+            int incarnation, ShardOrigin birth, ShardScheduler scheduler, UncommittedBytes backlog, Overseer overseer) {
         this.incarnation = incarnation;
         this.birth = birth;
         workers = scheduler.newSeat(() -> dismissed || hasMail());
@@ -100,8 +101,8 @@ final class ShardRunner implements Driver, Contention.Contender {
         return status;
     }
 
-    Bystander bystander() {
-        return bystander;
+    ReplayCheckProxy bystander() {
+        return replayCheckProxy;
     }
 
     /** Says that the shard has lost work, which others are waiting for it to do again. */
@@ -134,15 +135,15 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     /** Sends an event that brings something from another shard. */
-    void send(Parcel.Origin source, Consumer<Shard> event) {
-        bystander.hearOfMail(source);
+    void send(ValueBatch.Origin source, Consumer<Shard> event) {
+        replayCheckProxy.hearOfMail(source);
         send(event);
     }
 
     void tick() {
         reportBreakdown();
         if (worker != null || fused) {
-            bystander.tickInCall();
+            replayCheckProxy.tickInCall();
         }
         if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
             wantsTick = false;
@@ -184,9 +185,9 @@ final class ShardRunner implements Driver, Contention.Contender {
         return isQueued() && (status.objectsWait() || hasMail());
     }
 
-    Agreement agreement() {
+    ReplayAgreement agreement() {
         Shard running = shard;
-        return running == null || dismissed ? Agreement.NONE : bystander.agreementOf(running);
+        return running == null || dismissed ? ReplayAgreement.NONE : replayCheckProxy.agreementOf(running);
     }
 
     @Override
@@ -219,17 +220,17 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** Says what the shard is using a core for, or null if it has none. */
     @Nullable
-    Occupation occupation() {
+    CoreActivity occupation() {
         Shard running = shard;
         return running == null || worker == null ? null : running.occupation();
     }
 
     /** Describes the shard from outside, for when it does not get round to describing itself. */
-    Silence silence(int index) {
+    UnresponsiveShard silence(int index) {
         Thread thread = worker;
         var stack = new Throwable();
         stack.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
-        return new Silence(index, occupation(), Exceptions.location(stack));
+        return new UnresponsiveShard(index, occupation(), Exceptions.location(stack));
     }
 
     @Override
@@ -253,7 +254,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     @Override
-    public Birth birth() {
+    public ShardOrigin birth() {
         return birth;
     }
 
@@ -344,7 +345,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     void takeMail(Shard running) {
-        bystander.leaveCall();
+        replayCheckProxy.leaveCall();
         running.enter();
         for (int left = EVENTS_PER_SLICE; left > 0; left--) {
             Consumer<Shard> event = events.poll();
@@ -363,7 +364,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     private Shard noteSources(Shard built) {
-        bystander.hearOfState(built);
+        replayCheckProxy.hearOfState(built);
         return built;
     }
 
@@ -493,7 +494,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private void guarded(Runnable work) {
         try {
             work.run();
-        } catch (Dismissal _) {
+        } catch (ShardCancellation _) {
             dismissed = true;
         } catch (Throwable thrown) {
             breakDown(thrown);
@@ -503,7 +504,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private void reportBreakdown() {
         Throwable thrown = breakdown;
         if (thrown != null) {
-            overseer.fail(Breakdowns.describe(thrown, culprit), thrown);
+            overseer.fail(MachineErrors.describe(thrown, culprit), thrown);
             breakdown = null;
         }
     }

@@ -1,14 +1,14 @@
 package idem.engine.host;
 
 import idem.engine.ports.Network;
-import idem.engine.ports.Room;
+import idem.engine.ports.SharedHeap;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.Offer;
 import idem.engine.protocol.Report;
-import idem.engine.run.Course;
+import idem.engine.protocol.StandbyState;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
-import idem.engine.shard.Outlook;
-import idem.engine.shard.Surroundings;
+import idem.engine.shard.RunView;
+import idem.engine.shard.ShardEnvironment;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +22,13 @@ import java.util.function.Consumer;
 final class ShardStarter {
     private static final System.Logger LOG = System.getLogger(ShardStarter.class.getName());
 
-    private final CompletableFuture<Surroundings> world;
-    private final Launcher launcher;
+    private final CompletableFuture<ShardEnvironment> world;
+    private final StateFetcher stateFetcher;
     private final Network network;
-    private final Backlog backlog;
+    private final UncommittedBytes backlog;
     private final Consumer<String> outOfMemory;
-    private final Shelter shelter = new Shelter();
-    private final Intake intake;
+    private final FailoverAdmission shelter = new FailoverAdmission();
+    private final RestoreLimiter restoreLimiter;
     private final long standbyBytes;
     private long shardsStarted;
     private long shardsRestored;
@@ -37,47 +37,47 @@ final class ShardStarter {
 
     /** Makes one that tells {@code outOfMemory}, on a worker, when the run must give the node up. */
     ShardStarter(
-            CompletableFuture<Surroundings> world,
-            Launcher launcher,
+            CompletableFuture<ShardEnvironment> world,
+            StateFetcher stateFetcher,
             Network network,
-            Backlog backlog,
+            UncommittedBytes backlog,
             HostSettings settings,
             Consumer<String> outOfMemory) {
         this.world = world;
-        this.launcher = launcher;
+        this.stateFetcher = stateFetcher;
         this.network = network;
         this.backlog = backlog;
         this.outOfMemory = outOfMemory;
-        intake = new Intake(settings.intakeBytes());
+        restoreLimiter = new RestoreLimiter(settings.intakeBytes());
         standbyBytes = settings.standbyBytes();
     }
 
     /** Any thread may call it. */
-    void useRoom(Room room) {
+    void useRoom(SharedHeap room) {
         shelter.useRoom(room);
     }
 
-    /** As {@link Shelter#sizeBytes}. Any thread may ask. */
+    /** As {@link FailoverAdmission#sizeBytes}. Any thread may ask. */
     long shelteredBytes() {
         return shelter.sizeBytes();
     }
 
-    /** As {@link Intake#passingBytes}. Any thread may ask. */
+    /** As {@link RestoreLimiter#passingBytes}. Any thread may ask. */
     long passingBytes() {
-        return intake.passingBytes();
+        return restoreLimiter.passingBytes();
     }
 
     /** Fetches a checkpoint of a shard that is not here, and tells those who wait for that. */
-    void prefetch(Offer offer, List<Owner> owners) {
-        Offer.Id id = offer.id();
+    void prefetch(StandbyState offer, List<Owner> owners) {
+        StandbyState.Id id = offer.id();
         if (!offer.moving() && backlog.isSqueezed(standbyBytes)) {
-            launcher.prefetches().forget(id.shard());
+            stateFetcher.prefetches().forget(id.shard());
             return;
         }
         Owner owner = owners.get(id.shard());
         if (owner.incarnation() == id.incarnation()) {
-            var _ = launcher.prefetch(offer).thenRun(() -> {
-                if (id.number() != Offer.Id.BY_COORDINATOR) {
+            var _ = stateFetcher.prefetch(offer).thenRun(() -> {
+                if (id.number() != StandbyState.Id.BY_COORDINATOR) {
                     network.toHost(owner.node(), new Direction.Prefetched(id).toPacket());
                 }
                 if (offer.moving()) {
@@ -88,8 +88,8 @@ final class ShardStarter {
     }
 
     /** Launches a shard, now or when its turn comes. The run is {@code shortHanded} if some nodes are away. */
-    void start(Direction.Start start, ShardRunner runner, Outlook next, boolean shortHanded) {
-        if (shortHanded && runner.incarnation() > Course.FIRST_INCARNATION) {
+    void start(Direction.Start start, ShardRunner runner, RunView next, boolean shortHanded) {
+        if (shortHanded && runner.incarnation() > ExecutionState.FIRST_INCARNATION) {
             launchIfItFits(start, runner, next);
         } else {
             launch(start, runner, next);
@@ -98,11 +98,11 @@ final class ShardStarter {
 
     /** Launches the waiting shards that there is room to fetch by now. */
     void advance() {
-        intake.advance();
+        restoreLimiter.advance();
     }
 
     void cancel(int shard) {
-        launcher.cancel(shard);
+        stateFetcher.cancel(shard);
         shelter.remove(shard);
     }
 
@@ -114,7 +114,7 @@ final class ShardStarter {
                 Map.entry("recoveries_from_interims", recoveriesFromInterims));
     }
 
-    private void launchIfItFits(Direction.Start start, ShardRunner runner, Outlook next) {
+    private void launchIfItFits(Direction.Start start, ShardRunner runner, RunView next) {
         shelter.add(start.shard(), runner);
         runner.send(_ -> {
             if (shelter.mustGiveWay()) {
@@ -123,23 +123,23 @@ final class ShardStarter {
                                 + " the program keep less");
             }
         });
-        if (launcher.prefetches().has(start.shard())) {
+        if (stateFetcher.prefetches().has(start.shard())) {
             launch(start, runner, next);
         } else {
-            intake.add(
+            restoreLimiter.add(
                     runner,
-                    launcher.bytesToFetch(start.checkpoint(), next.owners().size()),
+                    stateFetcher.bytesToFetch(start.checkpoint(), next.owners().size()),
                     () -> launch(start, runner, next));
         }
     }
 
-    private void launch(Direction.Start start, ShardRunner runner, Outlook next) {
+    private void launch(Direction.Start start, ShardRunner runner, RunView next) {
         var _ = world.thenAccept(surroundings -> LOG.log(
                 Level.DEBUG,
                 () -> "starts shard " + start.shard() + ", with "
                         + String.join(" ", surroundings.program().namesIn(start.shard()))));
-        boolean moving = launcher.prefetches().isMovingHere(start.shard());
-        boolean interim = launcher.launch(start.shard(), runner, next, start.checkpoint());
+        boolean moving = stateFetcher.prefetches().isMovingHere(start.shard());
+        boolean interim = stateFetcher.launch(start.shard(), runner, next, start.checkpoint());
         if (start.checkpoint().isEmpty() && !interim) {
             shardsStarted++;
         } else {

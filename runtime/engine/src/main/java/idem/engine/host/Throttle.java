@@ -3,19 +3,19 @@ package idem.engine.host;
 import idem.engine.shard.Shard;
 
 /**
- * Counts a shard's part of the node's {@link Backlog}, and pauses its objects while the node lacks room or the shard has too
+ * Counts a shard's part of the node's {@link UncommittedBytes}, and pauses its objects while the node lacks room or the shard has too
  * many tasks. The worker that has the shard calls it, but any thread may ask what the shard waits for.
  */
 final class Throttle {
-    private final Backlog backlog;
-    private final Backlog.Share share;
+    private final UncommittedBytes backlog;
+    private final UncommittedBytes.Share share;
     private final ShardRunner.Overseer overseer;
     private long backlogBytes;
     private boolean awaitsTasks;
     private volatile boolean paused;
     private volatile boolean awaitsRoomForImage;
 
-    Throttle(Backlog backlog, ShardRunner.Overseer overseer) {
+    Throttle(UncommittedBytes backlog, ShardRunner.Overseer overseer) {
         this.backlog = backlog;
         share = backlog.new Share();
         this.overseer = overseer;

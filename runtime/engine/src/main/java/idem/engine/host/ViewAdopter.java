@@ -5,11 +5,11 @@ import idem.engine.futures.Relay;
 import idem.engine.links.Pages;
 import idem.engine.ports.Blobs;
 import idem.engine.protocol.Direction;
-import idem.engine.run.Course;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
-import idem.engine.shard.Outlook;
-import idem.engine.trace.Birth;
+import idem.engine.shard.RunView;
 import idem.engine.trace.RunClock;
+import idem.engine.trace.ShardOrigin;
 import idem.engine.trace.Span;
 import idem.engine.trace.WaitKind;
 import java.lang.System.Logger.Level;
@@ -34,7 +34,7 @@ final class ViewAdopter {
     private final Runners runners;
     private final RunnerFactory factory;
     private final ShardStarter starter;
-    private final Launcher launcher;
+    private final StateFetcher stateFetcher;
     private final RunClock runClock;
     private final Followers followers;
 
@@ -46,14 +46,14 @@ final class ViewAdopter {
 
     /** Makes the runner of a shard that has come to this node. */
     interface RunnerFactory {
-        ShardRunner make(int incarnation, Birth birth);
+        ShardRunner make(int incarnation, ShardOrigin birth);
     }
 
     /** The parts of a host that only need to hear of views. */
     record Followers(
             Bundler bundler,
-            Backlog backlog,
-            Switchboard switchboard,
+            UncommittedBytes backlog,
+            PacketRouter switchboard,
             Reporter reporter,
             Relay relay,
             Blobs blobs,
@@ -65,7 +65,7 @@ final class ViewAdopter {
             Runners runners,
             RunnerFactory factory,
             ShardStarter starter,
-            Launcher launcher,
+            StateFetcher stateFetcher,
             RunClock runClock,
             Followers followers) {
         this.node = node;
@@ -73,7 +73,7 @@ final class ViewAdopter {
         this.runners = runners;
         this.factory = factory;
         this.starter = starter;
-        this.launcher = launcher;
+        this.stateFetcher = stateFetcher;
         this.runClock = runClock;
         this.followers = followers;
     }
@@ -82,7 +82,7 @@ final class ViewAdopter {
     void adopt(Direction.View view) {
         int known = ownership.epoch();
         Map<Integer, Owner> changes = view.owners().after(known);
-        Outlook next = ownership.after(view.standing(), changes);
+        RunView next = ownership.after(view.standing(), changes);
         BitSet emptied = changes.isEmpty() ? new BitSet() : ownership.followNodes(next.owners());
         changes.keySet().forEach(this::dismiss);
         List<Direction.Start> mine = view.starts().stream()
@@ -109,12 +109,12 @@ final class ViewAdopter {
         }
         followers.reporter.see(view.standing());
         if (known == 0) {
-            launcher.see(view.packs());
+            stateFetcher.see(view.packs());
         }
         for (Direction.Start start : mine) {
             starter.start(start, Objects.requireNonNull(runners.get(start.shard())), next, view.shortHanded());
         }
-        changes.keySet().forEach(launcher.prefetches()::forget);
+        changes.keySet().forEach(stateFetcher.prefetches()::forget);
         if (!changes.isEmpty()) {
             // A node that was lost may have been in any value's tree.
             Set<Integer> newHomes = changes.values().stream().map(Owner::node).collect(Collectors.toSet());
@@ -128,7 +128,7 @@ final class ViewAdopter {
 
     void dismissAll() {
         List.copyOf(runners.shards()).forEach(this::dismiss);
-        launcher.cancelAll();
+        stateFetcher.cancelAll();
     }
 
     boolean hasRecentShards() {
@@ -160,14 +160,16 @@ final class ViewAdopter {
     }
 
     /** A move is prepared with its target. Even so it may empty a node, as a failure does. */
-    private Birth birthOf(int shard, int incarnation, BitSet emptied) {
+    private ShardOrigin birthOf(int shard, int incarnation, BitSet emptied) {
         int former = ownership.owners().isEmpty()
                 ? Span.NO_NODE
                 : ownership.owners().get(shard).node();
-        boolean lost = !launcher.prefetches().isMovingHere(shard) && (former == Span.NO_NODE || emptied.get(former));
-        WaitKind after =
-                incarnation == Course.FIRST_INCARNATION ? WaitKind.START : lost ? WaitKind.FAILOVER : WaitKind.UNTRACED;
-        return new Birth(after, former, runClock.localNs());
+        boolean lost =
+                !stateFetcher.prefetches().isMovingHere(shard) && (former == Span.NO_NODE || emptied.get(former));
+        WaitKind after = incarnation == ExecutionState.FIRST_INCARNATION
+                ? WaitKind.START
+                : lost ? WaitKind.FAILOVER : WaitKind.UNTRACED;
+        return new ShardOrigin(after, former, runClock.localNs());
     }
 
     private void dismiss(int shard) {

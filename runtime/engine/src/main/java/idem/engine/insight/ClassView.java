@@ -19,9 +19,9 @@ public record ClassView(
         return new ClassView(
                 object.type(),
                 1,
-                object.doing() == Doing.READY ? 1 : 0,
+                object.doing() == ObjectActivity.READY ? 1 : 0,
                 object.doing().isWaiting() ? 1 : 0,
-                object.doing() == Doing.HALTED ? 1 : 0,
+                object.doing() == ObjectActivity.HALTED ? 1 : 0,
                 0,
                 object.served(),
                 object.queued());

@@ -11,9 +11,9 @@ import java.util.List;
  */
 public record HostView(
         int shards,
-        List<Silence> silent,
-        Glance objects,
-        Effort effort,
+        List<UnresponsiveShard> silent,
+        ObjectSummary objects,
+        CoreUsage effort,
         long checkpointAgeMs,
         long backlogBytes,
         boolean backlogFull) {}

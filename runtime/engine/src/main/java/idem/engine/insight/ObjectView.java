@@ -12,7 +12,14 @@ import java.util.Comparator;
  * @param queued how many requests it has been sent and has not begun
  */
 public record ObjectView(
-        String name, String type, Doing doing, String cause, String location, double cores, long served, long queued) {
+        String name,
+        String type,
+        ObjectActivity doing,
+        String cause,
+        String location,
+        double cores,
+        long served,
+        long queued) {
     static final Comparator<ObjectView> BUSIEST_FIRST = Comparator.comparingDouble(ObjectView::cores)
             .thenComparingLong(ObjectView::served)
             .reversed()

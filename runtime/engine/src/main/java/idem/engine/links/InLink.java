@@ -10,9 +10,9 @@ final class InLink {
     /** Leaves time for the rest of a burst to come. */
     private static final long UNASKED_ACK_AFTER_NS = 150_000_000;
 
-    private final Burst burst;
+    private final PacketBuffer burst;
     private final Header.Route route;
-    private final Slack slack = new Slack();
+    private final LingerEstimator slack = new LingerEstimator();
     private long taken;
     private long takenAtCheckpoint;
     private long unackedBytes;
@@ -22,7 +22,7 @@ final class InLink {
     private int round;
     private int roundOfLastGap = -1;
 
-    InLink(Burst burst, Header.Route route, long taken) {
+    InLink(PacketBuffer burst, Header.Route route, long taken) {
         this.taken = taken;
         ackedTaken = taken;
         this.burst = burst;

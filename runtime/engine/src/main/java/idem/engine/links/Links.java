@@ -29,8 +29,8 @@ public final class Links {
 
     private final int shard;
     private final int incarnation;
-    private final Conveyor conveyor;
-    private final Burst burst;
+    private final WriteCoalescer coalescer;
+    private final PacketBuffer burst;
     private final Pages pages;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
@@ -54,7 +54,7 @@ public final class Links {
             int shard,
             List<Owner> owners,
             int checkpointed,
-            Conveyor conveyor,
+            WriteCoalescer coalescer,
             Pages pages,
             RunClock runClock,
             LongSupplier nanoClock) {
@@ -62,8 +62,8 @@ public final class Links {
         this.owners = owners;
         this.checkpointed = checkpointed;
         this.nanoClock = nanoClock;
-        this.conveyor = conveyor;
-        burst = new Burst(shard, conveyor, runClock);
+        this.coalescer = coalescer;
+        burst = new PacketBuffer(shard, coalescer, runClock);
         this.pages = pages;
         incarnation = owners.get(shard).incarnation();
     }
@@ -110,7 +110,7 @@ public final class Links {
     public void sendNotes(int receiver, OptionalLong creditSlackNs) {
         long lingerNs = creditSlackNs.isEmpty()
                 ? UPKEEP_LINGER_NS
-                : Math.max(Slack.lingerWithin(creditSlackNs.getAsLong() / 2), lingerNsFrom(receiver));
+                : Math.max(LingerEstimator.lingerWithin(creditSlackNs.getAsLong() / 2), lingerNsFrom(receiver));
         send(receiver, List.of(), creditSlackNs.isEmpty(), lingerNs);
     }
 
@@ -306,7 +306,7 @@ public final class Links {
 
     /** Says whether a packet to {@code peer} that is in a hurry is likely to cost a write of its own at each hop. */
     private boolean isDear(int peer) {
-        return conveyor.sharesWrites() && nodeOf(peer) != nodeOf(shard);
+        return coalescer.sharesWrites() && nodeOf(peer) != nodeOf(shard);
     }
 
     private List<InFlight> gather(Function<OutLink, List<Batch>> batchesOf) {

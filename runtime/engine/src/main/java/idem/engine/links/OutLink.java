@@ -25,7 +25,7 @@ final class OutLink {
     /** An ack is most often late because the cluster is overloaded, so each repeat of a probe waits twice as long. */
     private static final long LONGEST_PROBE_GAP_NS = 1_600_000_000;
 
-    private final Burst burst;
+    private final PacketBuffer burst;
     private final Log bytes;
     private Header.Route route;
     private final List<Logged> log = new ArrayList<>();
@@ -55,7 +55,7 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    OutLink(Burst burst, Log bytes, Header.Route route) {
+    OutLink(PacketBuffer burst, Log bytes, Header.Route route) {
         this.burst = burst;
         this.bytes = bytes;
         this.route = route;

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Which shard each wired object is in. It affects speed alone, never a result.
  *
- * <p>Shards are stretches of the {@link Walk}, of about equal weight. The wanted ones come first, and hold the workers.
+ * <p>Shards are stretches of the {@link LocalityOrder}, of about equal weight. The wanted ones come first, and hold the workers.
  * Each other {@link Role} gets a few after those, so that a hub neither queues behind ordinary work nor makes the
  * ordinary shards uneven.
  *
@@ -16,7 +16,7 @@ import java.util.List;
  * @param shards at least as many as were wanted, of which some may be empty
  * @param shardOf by object
  */
-public record Partition(int shards, int[] shardOf, Line line) {
+public record Partition(int shards, int[] shardOf, PlacementOrder line) {
     /** A cut may move by a shard's weight divided by this, to fall between subtrees. */
     private static final int SLACK_DIVISOR = 16;
 
@@ -29,28 +29,28 @@ public record Partition(int shards, int[] shardOf, Line line) {
         int[] shardOf = new int[graph.size()];
         if (graph.size() <= wantedShards) {
             Arrays.setAll(shardOf, object -> object);
-            return new Partition(wantedShards, shardOf, Line.EMPTY);
+            return new Partition(wantedShards, shardOf, PlacementOrder.EMPTY);
         }
         Roles roles = Roles.of(graph, wantedShards, nodes);
-        Walk walk = Walk.of(roles.parents());
+        LocalityOrder walk = LocalityOrder.of(roles.parents());
         int shards = 0;
         for (Role role : Role.values()) {
             int[] order = Arrays.stream(walk.order())
                     .filter(object -> roles.roles()[object] == role)
                     .toArray();
             int count = Math.min(order.length, role.mostShards(wantedShards));
-            cut(graph, new Walk(order, walk.depths()), shardOf, shards, count);
+            cut(graph, new LocalityOrder(order, walk.depths()), shardOf, shards, count);
             shards = Math.max(wantedShards, shards + count);
         }
-        return new Partition(shards, shardOf, Line.of(roles, walk, shardOf, shards));
+        return new Partition(shards, shardOf, PlacementOrder.of(roles, walk, shardOf, shards));
     }
 
     /** Adds empty shards, for children, until there are so many. */
     public Partition paddedTo(int wantedShards) {
-        return shards >= wantedShards ? this : new Partition(wantedShards, shardOf, Line.EMPTY);
+        return shards >= wantedShards ? this : new Partition(wantedShards, shardOf, PlacementOrder.EMPTY);
     }
 
-    private static void cut(Graph graph, Walk walk, int[] shardOf, int firstShard, int shards) {
+    private static void cut(Graph graph, LocalityOrder walk, int[] shardOf, int firstShard, int shards) {
         int[] order = walk.order();
         long[] weightBefore = new long[order.length + 1];
         for (int i = 0; i < order.length; i++) {
@@ -66,7 +66,7 @@ public record Partition(int shards, int[] shardOf, Line line) {
     }
 
     /** Of the places near a fair share of what is left, picks the one highest in its tree, and then the fairest. */
-    private static int nextCut(Walk walk, long[] weightBefore, int start, int shardsLeft) {
+    private static int nextCut(LocalityOrder walk, long[] weightBefore, int start, int shardsLeft) {
         int length = walk.order().length;
         long share = (weightBefore[length] - weightBefore[start]) / shardsLeft;
         long fair = weightBefore[start] + share;
@@ -87,7 +87,7 @@ public record Partition(int shards, int[] shardOf, Line line) {
     }
 
     /** Along a chain every cut severs one reference, so an earlier one is no better just for being higher. */
-    private static int rank(Walk walk, int end) {
+    private static int rank(LocalityOrder walk, int end) {
         int depth = walk.depths()[walk.order()[end]];
         return depth > walk.depths()[walk.order()[end - 1]] ? Integer.MAX_VALUE - 1 : depth;
     }

@@ -1,6 +1,6 @@
 package idem.engine.placement;
 
-import static idem.engine.placement.Forecast.NOWHERE;
+import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ final class Assignment {
     /** A node with less pressure than this is not what the run waits for, so the norm never falls below it. */
     private static final double CALM = 0.1;
 
-    private final Forecast forecast;
+    private final PlacementProblem forecast;
     private final List<List<Edge>> edges = new ArrayList<>();
     private final List<Set<Integer>> shardsByNode = new ArrayList<>();
     private final int[] nodeOf;
@@ -65,9 +65,11 @@ final class Assignment {
     private record Edge(int peer, double rate) {}
 
     /** Starts with each shard where it is. */
-    Assignment(Forecast forecast) {
+    Assignment(PlacementProblem forecast) {
         this.forecast = forecast;
-        nodeOf = forecast.shards().stream().mapToInt(Forecast.Shard::node).toArray();
+        nodeOf = forecast.shards().stream()
+                .mapToInt(PlacementProblem.Shard::node)
+                .toArray();
         work = new double[forecast.nodes().size()];
         heaviest = new double[work.length];
         bytes = new long[work.length];
@@ -80,7 +82,8 @@ final class Assignment {
                 connect(shard, forecast.shards().get(shard).traffic());
             }
         }
-        double cores = forecast.nodes().stream().mapToInt(Forecast.Node::cores).sum();
+        double cores =
+                forecast.nodes().stream().mapToInt(PlacementProblem.Node::cores).sum();
         taskShare = forecast.lendableCores() / cores;
         Arrays.setAll(
                 looseRate,
@@ -103,7 +106,7 @@ final class Assignment {
 
     /** Returns the share of its cores that a node would need, with {@code moreWork} than it has. */
     double share(int node, double moreWork) {
-        Forecast.Node means = forecast.nodes().get(node);
+        PlacementProblem.Node means = forecast.nodes().get(node);
         return (work[node] + moreWork) * means.slowness() / means.cores();
     }
 
@@ -276,7 +279,7 @@ final class Assignment {
                     ? heaviest[from]
                     : heaviestOf(shardsOn(from).stream().filter(shard -> !leaving.contains(shard)));
             for (int shard : shards) {
-                Forecast.Shard needs = forecast.shards().get(shard);
+                PlacementProblem.Shard needs = forecast.shards().get(shard);
                 double price = MARGIN * needs.work()
                         + (MOVE_SECONDS + MOVE_SECONDS_PER_BYTE * (double) needs.bytes()) / HORIZON_SECONDS;
                 pricedWorkByOrigin.merge(needs.node(), needs.work() + price, Double::sum);

@@ -1,8 +1,8 @@
 package idem.engine.placement;
 
-import static idem.engine.placement.Forecast.NOWHERE;
+import static idem.engine.placement.PlacementProblem.NOWHERE;
 
-import idem.engine.partition.Line;
+import idem.engine.partition.PlacementOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,12 +44,12 @@ final class Placer {
 
     private record Choice(Assignment.Departure departure, int to) {}
 
-    private Placer(Forecast forecast) {
+    private Placer(PlacementProblem forecast) {
         assignment = new Assignment(forecast);
         waits = forecast.waitSeconds() > 0;
         leastGain = WORTHWHILE / 2 * assignment.cost() / forecast.shards().size();
         double usualWork = forecast.shards().stream()
-                .mapToDouble(Forecast.Shard::work)
+                .mapToDouble(PlacementProblem.Shard::work)
                 .average()
                 .orElse(0);
         idlestFirst = new TreeSet<>(byShare(assignment, usualWork));
@@ -58,9 +58,9 @@ final class Placer {
     }
 
     /** Places a run of which nothing has been measured: each node gets a stretch of the line, and the rest are dealt. */
-    static int[] deal(Line line, int shards, List<Forecast.Node> nodes) {
-        List<Forecast.Shard> placed =
-                new ArrayList<>(Collections.nCopies(shards, new Forecast.Shard(NOWHERE, 1, false)));
+    static int[] deal(PlacementOrder line, int shards, List<PlacementProblem.Node> nodes) {
+        List<PlacementProblem.Shard> placed =
+                new ArrayList<>(Collections.nCopies(shards, new PlacementProblem.Shard(NOWHERE, 1, false)));
         int cores = coresOf(nodes);
         // No shard can use more than a core, so it needs no more room than that.
         int most = Math.max(1, IntStream.of(line.weights()).sum() / cores);
@@ -72,23 +72,23 @@ final class Placer {
             double leftForOthers = left * (cores - nodes.get(node).cores()) / cores;
             for (; next < weights.length && left - weights[next] / 2.0 >= leftForOthers; next++) {
                 left -= weights[next];
-                placed.set(line.shards()[next], new Forecast.Shard(node, weights[next], false));
+                placed.set(line.shards()[next], new PlacementProblem.Shard(node, weights[next], false));
             }
             cores -= nodes.get(node).cores();
         }
-        return house(new Forecast(nodes, placed, 0, 0, 0));
+        return house(new PlacementProblem(nodes, placed, 0, 0, 0));
     }
 
     /**
      * Places the shards that are nowhere, the heaviest first, each on the node that has least to do. The run waits for
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
-    static int[] house(Forecast forecast) {
+    static int[] house(PlacementProblem forecast) {
         return house(forecast, (_, _) -> 0);
     }
 
     /** As {@link #house}, with the caller's objections to each pair of a shard and a node, which count for less than memory. */
-    static int[] house(Forecast forecast, IntBinaryOperator objections) {
+    static int[] house(PlacementProblem forecast, IntBinaryOperator objections) {
         var assignment = new Assignment(forecast);
         List<Integer> homeless = IntStream.range(0, forecast.shards().size())
                 .filter(shard -> forecast.shards().get(shard).node() == NOWHERE)
@@ -101,7 +101,7 @@ final class Placer {
                 .mapToLong(node -> Math.ceilDiv((long) homeless.size() * node.cores(), cores))
                 .toArray();
         for (int shard : homeless) {
-            Forecast.Shard needs = forecast.shards().get(shard);
+            PlacementProblem.Shard needs = forecast.shards().get(shard);
             // A hub sets the pace, so it needs a fast node more than an idle one.
             double pace = needs.hub() ? needs.work() : 0;
             int best = 0;
@@ -123,7 +123,7 @@ final class Placer {
     }
 
     /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little. */
-    static int[] improve(Forecast forecast) {
+    static int[] improve(PlacementProblem forecast) {
         var placer = new Placer(forecast);
         Assignment assignment = placer.assignment;
         int[] before = assignment.nodes();
@@ -204,7 +204,7 @@ final class Placer {
                 .thenComparingInt(node -> node);
     }
 
-    private static int coresOf(List<Forecast.Node> nodes) {
-        return nodes.stream().mapToInt(Forecast.Node::cores).sum();
+    private static int coresOf(List<PlacementProblem.Node> nodes) {
+        return nodes.stream().mapToInt(PlacementProblem.Node::cores).sum();
     }
 }

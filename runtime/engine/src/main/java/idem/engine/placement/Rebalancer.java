@@ -1,8 +1,8 @@
 package idem.engine.placement;
 
-import static idem.engine.placement.Forecast.NOWHERE;
+import static idem.engine.placement.PlacementProblem.NOWHERE;
 
-import idem.engine.partition.Line;
+import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +53,7 @@ public final class Rebalancer {
 
     private static final double FETCH_SECONDS_PER_BYTE = 20e-9;
 
-    private final Line line;
+    private final PlacementOrder line;
     private final LoadEstimator loads;
     private final Traffic[] traffic;
     private final long[] stateBytes;
@@ -73,7 +73,7 @@ public final class Rebalancer {
     private boolean sized;
     private boolean outgrewNode;
 
-    public Rebalancer(Line line, int shards, List<Member> members, long nowNs) {
+    public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
@@ -120,8 +120,8 @@ public final class Rebalancer {
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
     public Map<Integer, Integer> deal(List<Member> members) {
         List<Member> willing = willing(members);
-        List<Forecast.Node> nodes = willing.stream()
-                .map(member -> new Forecast.Node(member.cores(), 1, 0))
+        List<PlacementProblem.Node> nodes = willing.stream()
+                .map(member -> new PlacementProblem.Node(member.cores(), 1, 0))
                 .toList();
         int[] nobody = IntStream.generate(() -> NOWHERE).limit(traffic.length).toArray();
         return moves(nobody, Placer.deal(line, traffic.length, nodes), willing);
@@ -193,7 +193,7 @@ public final class Rebalancer {
             measure(nowNs);
         }
         List<Member> willing = willing(members);
-        Forecast forecast = forecast(owners, willing);
+        PlacementProblem forecast = forecast(owners, willing);
         if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(forecast), willing);
         }
@@ -205,7 +205,7 @@ public final class Rebalancer {
                 ? nextWait(now, nowNs)
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
-        Forecast relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
+        PlacementProblem relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
         return moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
     }
 
@@ -232,7 +232,7 @@ public final class Rebalancer {
     }
 
     private double lossSeconds(int shard) {
-        double work = new Forecast.Shard(NOWHERE, loads.coresOf(shard), shard >= line.firstHub()).work();
+        double work = new PlacementProblem.Shard(NOWHERE, loads.coresOf(shard), shard >= line.firstHub()).work();
         return SECONDS_PER_EPOCH * work + FETCH_SECONDS_PER_BYTE * (double) stateBytes[shard];
     }
 
@@ -287,15 +287,15 @@ public final class Rebalancer {
         return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
     }
 
-    private Forecast forecast(int[] owners, List<Member> members) {
+    private PlacementProblem forecast(int[] owners, List<Member> members) {
         Map<Integer, Integer> positions = new HashMap<>();
         members.forEach(member -> positions.put(member.node(), positions.size()));
-        List<Forecast.Shard> shards = new ArrayList<>();
+        List<PlacementProblem.Shard> shards = new ArrayList<>();
         Map<Integer, Long> heldBytes = new HashMap<>();
         for (int shard = 0; shard < owners.length; shard++) {
 
             int position = positions.getOrDefault(owners[shard], NOWHERE);
-            shards.add(new Forecast.Shard(
+            shards.add(new PlacementProblem.Shard(
                     position,
                     loads.coresOf(shard),
                     shard >= line.firstHub(),
@@ -310,13 +310,13 @@ public final class Rebalancer {
         for (Member member : members) {
             fullest = Math.max(fullest, (double) heldBytes.getOrDefault(member.node(), 0L) / roomOf(member));
         }
-        List<Forecast.Node> nodes = new ArrayList<>();
+        List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
             boolean closed = outgrewNode && heldBytes.containsKey(member.node());
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
-            nodes.add(new Forecast.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
+            nodes.add(new PlacementProblem.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
         }
-        return new Forecast(nodes, shards, loads.lendableCores(), loads.receivingShare(), 0);
+        return new PlacementProblem(nodes, shards, loads.lendableCores(), loads.receivingShare(), 0);
     }
 
     /** A node that has yet to report is taken to have room. */

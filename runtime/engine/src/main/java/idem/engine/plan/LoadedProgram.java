@@ -3,8 +3,8 @@ package idem.engine.plan;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Protocols;
 import idem.engine.calls.Values;
+import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
-import idem.engine.frames.Strand;
 import idem.engine.trace.Naming;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
@@ -69,7 +69,7 @@ public final class LoadedProgram implements Naming {
             String text,
             @Nullable Throwable thrown) {
         if (thrown != null) {
-            Strand.current().addCallers(thrown);
+            ContinuationContext.current().addCallers(thrown);
         }
         log.accept(LogMessage.of(author, number, request, label, text, thrown));
     }

@@ -2,9 +2,9 @@ package idem.engine.plan;
 
 import idem.engine.calls.Stubs;
 import idem.engine.partition.Colocation;
-import idem.engine.partition.Grain;
-import idem.engine.partition.Line;
 import idem.engine.partition.Partition;
+import idem.engine.partition.PlacementOrder;
+import idem.engine.partition.ShardGranularity;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringRequest;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  *
  * @param originals what a leader needs for its {@link SecondCheck}
  */
-public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int shards, Line line) {
+public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int shards, PlacementOrder line) {
     /** Enough for a lost node's work to spread, and for a move to be a small step; each costs a checkpoint an epoch. */
     private static final int SHARDS_PER_CORE = 6;
 
@@ -57,7 +57,7 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         List<int[]> senders = sendersIn(program);
         int[] started =
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
-        int wanted = Grain.choose(senders, few, many);
+        int wanted = ShardGranularity.choose(senders, few, many);
         Together together = wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
                 ? Together.ALL
                 : Colocation.suits(senders, started, cores / Math.max(nodes, 1)) ? Together.FILLED : Together.NONE;
@@ -102,7 +102,7 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
                 packing.firstPack(),
                 packing.lastPack(),
                 patternsIn(program));
-        Line line = partition.line();
+        PlacementOrder line = partition.line();
         if (together != Together.NONE
                 && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {
             IntStream shards = together == Together.ALL

@@ -14,11 +14,11 @@ public interface Blobs {
     CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content);
 
     /** Stores a blob for good, completing as {@link #putCheckpoint} does. It is repaired once a run's state names it. */
-    CompletableFuture<BlobRef> putLasting(byte[] content);
+    CompletableFuture<BlobRef> putDurable(byte[] content);
 
-    /** Stores a result as {@link #putLasting} does. A store may keep the name beside it. */
+    /** Stores a result as {@link #putDurable} does. A store may keep the name beside it. */
     default CompletableFuture<BlobRef> putResult(String name, byte[] content) {
-        return putLasting(content);
+        return putDurable(content);
     }
 
     /** Says to how many other machines a result is sent at once. */

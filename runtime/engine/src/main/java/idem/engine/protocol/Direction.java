@@ -42,16 +42,16 @@ public sealed interface Direction {
     record PinsArrived(int epoch, List<Integer> shards) implements Direction {}
 
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
-    record Successors(List<Succession> successions, boolean moving) implements Direction {}
+    record Successors(List<StandbyAssignment> successions, boolean moving) implements Direction {}
 
     /** From a shard, or the coordinator, to the shard's successor. */
-    record Prefetch(Offer offer) implements Direction {}
+    record Prefetch(StandbyState offer) implements Direction {}
 
     /** From a successor to the shard, once it has all that was offered. */
-    record Prefetched(Offer.Id offer) implements Direction {}
+    record Prefetched(StandbyState.Id offer) implements Direction {}
 
     /** From one shard to the next that can answer it. */
-    record Inquire(int shard, Inquiry inquiry) implements Direction {}
+    record Inquire(int shard, DeadlockProbe inquiry) implements Direction {}
 
     /** The host has more tasks waiting than others do. */
     record Lend(List<Lending.Share> shares) implements Direction {}

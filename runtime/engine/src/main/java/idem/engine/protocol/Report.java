@@ -45,11 +45,11 @@ public sealed interface Report {
             long backlogLimitBytes,
             List<Integer> unreachable,
             Progress progress,
-            Exposure exposure,
+            WorkAtRisk exposure,
             List<ShardLoad> loads,
             long lendableNs,
             long borrowedNs,
-            Agreement agreement,
+            ReplayAgreement agreement,
             long poll,
             List<Checkpoint> checkpoints)
             implements Report {}
@@ -66,7 +66,7 @@ public sealed interface Report {
             List<SavedResult> results,
             List<ResultTrace> traces,
             Map<String, Ordinal> ordinals,
-            Withholding behind)
+            WithheldResults behind)
             implements Report {
         public Published only(Predicate<String> names) {
             return new Published(
@@ -88,7 +88,7 @@ public sealed interface Report {
      * @param wanted the host's shards that would be dear to lose, and have no successor
      * @param held what the host has in memory of other hosts' shards
      */
-    record Standbys(List<Integer> wanted, List<Offer.Id> held) implements Report {}
+    record Standbys(List<Integer> wanted, List<StandbyState.Id> held) implements Report {}
 
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
@@ -118,7 +118,7 @@ public sealed interface Report {
      *
      * @param awaitsPins whether it still lacks some large values, until it hears which of them are needed
      */
-    record Checkpoint(int shard, NewLayers layer, boolean awaitsPins, Census census, Usage usage) {}
+    record Checkpoint(int shard, NewLayers layer, boolean awaitsPins, TerminationCounts census, Usage usage) {}
 
     /**
      * What a shard spent.

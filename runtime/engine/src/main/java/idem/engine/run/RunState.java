@@ -1,6 +1,6 @@
 package idem.engine.run;
 
-import idem.engine.partition.Line;
+import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
@@ -24,8 +24,8 @@ public record RunState(
         @Tag(1) Phase phase,
         @Tag(2) BlobRef plan,
         @Tag(3) List<BlobRef> packs,
-        @Tag(4) Line line,
-        @Tag(5) Course course,
+        @Tag(4) PlacementOrder line,
+        @Tag(5) ExecutionState course,
         @Tag(6) List<SavedResult> results,
         @Tag(7) RunTrace trace,
         @Tag(8) @Nullable BlobRef outcome,
@@ -40,15 +40,15 @@ public record RunState(
                 Phase.RUNNING,
                 plan,
                 List.copyOf(packs),
-                Line.EMPTY,
-                Course.unplaced(shards),
+                PlacementOrder.EMPTY,
+                ExecutionState.unplaced(shards),
                 List.of(),
                 RunTrace.EMPTY,
                 null,
                 "");
     }
 
-    public RunState along(Line firstLine) {
+    public RunState along(PlacementOrder firstLine) {
         return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error);
     }
 
@@ -90,8 +90,8 @@ public record RunState(
                 phase,
                 new BlobRef("", 0, List.of()),
                 List.of(),
-                Line.EMPTY,
-                Course.unplaced(0),
+                PlacementOrder.EMPTY,
+                ExecutionState.unplaced(0),
                 results,
                 RunTrace.EMPTY,
                 outcome,
@@ -130,7 +130,7 @@ public record RunState(
     }
 
     /** Lists the blobs that must be kept and repaired, the most precious first. */
-    public List<BlobRef> lastingBlobs() {
+    public List<BlobRef> durableBlobs() {
         List<BlobRef> blobs = new ArrayList<>();
         results.forEach(result -> blobs.add(result.blob()));
         if (outcome != null) {
@@ -172,7 +172,7 @@ public record RunState(
         return with(course, known.adding(command.results())).withTrace(trace.with(command.traces()));
     }
 
-    private RunState with(Course nextCourse, List<SavedResult> nextResults) {
+    private RunState with(ExecutionState nextCourse, List<SavedResult> nextResults) {
         return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error);
     }
 
@@ -181,7 +181,7 @@ public record RunState(
                 last,
                 plan,
                 List.of(),
-                Line.EMPTY,
+                PlacementOrder.EMPTY,
                 course.withoutShards(),
                 List.copyOf(results),
                 trace,

@@ -7,7 +7,7 @@ import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
 import idem.engine.channels.Outbox;
 import idem.engine.channels.Spool;
-import idem.engine.frames.Strand;
+import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
@@ -154,7 +154,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     public void holdBack(Outbox full) {
         heldBy = full;
         interrupted = true;
-        Strand.current().pollSoon();
+        ContinuationContext.current().pollSoon();
     }
 
     @Override

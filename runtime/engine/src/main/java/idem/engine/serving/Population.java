@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import idem.engine.calls.PlainReader;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
+import idem.engine.channels.ChannelCollector;
+import idem.engine.channels.ChannelTable;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
-import idem.engine.channels.Post;
-import idem.engine.channels.Sweeper;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.PartImages;
@@ -30,12 +30,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one shard, and the queue of those that may be able to move. */
-public final class Population implements Post.Nursery {
+public final class Population implements ChannelTable.Nursery {
     private static final int OBJECTS_ASKED_FOR_PHASE = 4;
 
     private final LoadedProgram program;
-    private final Post post;
-    private final Sweeper sweeper;
+    private final ChannelTable channelTable;
+    private final ChannelCollector sweeper;
     private final FutureTable futures;
     private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
@@ -59,9 +59,14 @@ public final class Population implements Post.Nursery {
     private final ChildMemory childMemory;
 
     public Population(
-            LoadedProgram program, Post post, Sweeper sweeper, FutureTable futures, Tracer tracer, long queueBytes) {
+            LoadedProgram program,
+            ChannelTable channelTable,
+            ChannelCollector sweeper,
+            FutureTable futures,
+            Tracer tracer,
+            long queueBytes) {
         this.program = program;
-        this.post = post;
+        this.channelTable = channelTable;
         this.sweeper = sweeper;
         this.futures = futures;
         this.tracer = tracer;
@@ -171,14 +176,14 @@ public final class Population implements Post.Nursery {
     ActiveObject add(long id, long[] senders) {
         Inbox[] inboxes = new Inbox[senders.length];
         for (int i = 0; i < senders.length; i++) {
-            inboxes[i] = post.inbox(Channel.requests(senders[i], id));
+            inboxes[i] = channelTable.inbox(Channel.requests(senders[i], id));
         }
         var object = new ActiveObject(id, inboxes, this);
         objects.put(id, object);
         wake(object);
         object.name = program.isWired(id) ? program.nameOf(id) : "";
-        object.fromWiring = post.existingInbox(Channel.requests(ObjectIds.WIRING, id));
-        object.fromSelf = post.existingInbox(Channel.requests(id, id));
+        object.fromWiring = channelTable.existingInbox(Channel.requests(ObjectIds.WIRING, id));
+        object.fromSelf = channelTable.existingInbox(Channel.requests(id, id));
         return object;
     }
 
@@ -187,7 +192,7 @@ public final class Population implements Post.Nursery {
         object.protocol = protocol;
         object.servedByMethod = servedByProtocol.computeIfAbsent(protocol, _ -> new long[protocol.methods()]);
         object.merge = protocol.merged() && object.inboxes.length > 0
-                ? new Merge(post, object.id, object.inboxes, protocol)
+                ? new Merge(channelTable, object.id, object.inboxes, protocol)
                 : null;
     }
 
@@ -195,7 +200,7 @@ public final class Population implements Post.Nursery {
     void retire(ActiveObject child) {
         if (objects.remove(child.id) != null) {
             retired = retired.plus(Children.of(child.id, child.served, child.history));
-            post.drop(child.inboxes[0]);
+            channelTable.drop(child.inboxes[0]);
             child.state = null;
         }
     }
@@ -271,8 +276,8 @@ public final class Population implements Post.Nursery {
         return program;
     }
 
-    Post post() {
-        return post;
+    ChannelTable post() {
+        return channelTable;
     }
 
     Tracer tracer() {

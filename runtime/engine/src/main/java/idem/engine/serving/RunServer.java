@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import idem.engine.calls.Fold;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.OpenRun;
-import idem.engine.frames.Strand;
+import idem.engine.frames.ContinuationContext;
 import org.jspecify.annotations.Nullable;
 
 /** Serves flat requests in the loop that was generated for their method, until one needs more than a plain call. */
 final class RunServer extends OpenRun {
     private ActiveObject object;
-    private Strand strand = Strand.current();
+    private ContinuationContext strand = ContinuationContext.current();
 
     /** How many requests the last {@link #serve} began, and who sent the last of them. */
     int served;
@@ -25,7 +25,7 @@ final class RunServer extends OpenRun {
 
     /** Serves one request or more, and returns what the last one threw, if anything. */
     @Nullable
-    Throwable serve(ActiveObject receiver, Inbox inbox, int mostRequests, Strand running) {
+    Throwable serve(ActiveObject receiver, Inbox inbox, int mostRequests, ContinuationContext running) {
         object = receiver;
         strand = running;
         receiver.interrupted = false;

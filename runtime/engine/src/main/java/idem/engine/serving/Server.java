@@ -10,10 +10,10 @@ import idem.engine.calls.Protocol;
 import idem.engine.calls.WordList;
 import idem.engine.calls.Words;
 import idem.engine.channels.Channel;
+import idem.engine.channels.ChannelTable;
 import idem.engine.channels.Inbox;
-import idem.engine.channels.Post;
 import idem.engine.channels.Spool;
-import idem.engine.frames.Strand;
+import idem.engine.frames.ContinuationContext;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Route;
@@ -44,7 +44,7 @@ public final class Server {
     private static final int LOOKS_BETWEEN_CLASSES = 16;
 
     private final Population population;
-    private final Post post;
+    private final ChannelTable channelTable;
     private final Services services;
     private final BooleanSupplier sliceOver;
     private final RunServer runs;
@@ -55,7 +55,7 @@ public final class Server {
     /** A request that was suspended on top of another, until that one has been suspended too. */
     private @Nullable Suspended onTop;
 
-    private Strand strand = Strand.current();
+    private ContinuationContext strand = ContinuationContext.current();
     private long steps;
     private long firstStepOfSlice;
     private int looksLeft;
@@ -71,7 +71,7 @@ public final class Server {
         this.population = population;
         this.services = services;
         this.sliceOver = sliceOver;
-        post = population.post();
+        channelTable = population.post();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
         roundTrip = roundTrips ? new RoundTrip(population.program().statics()) : null;
     }
@@ -83,7 +83,7 @@ public final class Server {
 
     /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
     public void runSlice(int pollQuantum) {
-        strand = Strand.beginSlice(yieldTest, pollQuantum);
+        strand = ContinuationContext.beginSlice(yieldTest, pollQuantum);
         outOfTime = false;
         looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
@@ -98,7 +98,7 @@ public final class Server {
                 object.runnerId = Thread.currentThread().threadId();
                 turn(object);
                 object.runnerId = 0;
-                post.endTurn();
+                channelTable.endTurn();
                 if (ObjectIds.isChild(object.id) && object.suspended == null) {
                     population.rested(object);
                 }
@@ -133,7 +133,7 @@ public final class Server {
         }
         long firstStep = steps;
         while ((object.state != null || object.spool != null) && (object.heldBy == null || mayGoOn(object))) {
-            if (post.takePhaseEnd() && steps - firstStep > 1) {
+            if (channelTable.takePhaseEnd() && steps - firstStep > 1) {
                 population.wake(object);
                 return;
             }
@@ -181,7 +181,7 @@ public final class Server {
     private boolean serveNext(ActiveObject object) {
         Inbox inbox;
         try {
-            inbox = Policies.next(object, post);
+            inbox = ServicePolicies.next(object, channelTable);
         } catch (Throwable thrown) {
             halt(object, betweenRequests(object, "nextSender"), thrown);
             return false;
@@ -191,7 +191,7 @@ public final class Server {
         }
         if (!isReady(inbox, object)) {
             // A child that leaves requests unserved must stay, to be reported.
-            if (object.released && Findings.waitOf(object, population.program()) == null) {
+            if (object.released && OutcomeReporter.waitOf(object, population.program()) == null) {
                 population.retire(object);
             }
             // If nextSender has sent too much, the turn must go on, so that the object waits for credit too.
@@ -252,8 +252,8 @@ public final class Server {
 
     private boolean carryOn(ActiveObject object, Suspended request) {
         if (request.reason() == Suspended.Reason.SERVE) {
-            post.deliverLocally();
-            Inbox inbox = Policies.from(object, request.awaitedSender(), post);
+            channelTable.deliverLocally();
+            Inbox inbox = ServicePolicies.from(object, request.awaitedSender(), channelTable);
             if (!isReady(inbox, object)) {
                 return false;
             }
@@ -293,7 +293,7 @@ public final class Server {
      * Exceptions#location} looks for this frame.
      */
     private Suspended.@Nullable Reason serveOnTop(ActiveObject object, long sender) {
-        Inbox inbox = Policies.from(object, sender, post);
+        Inbox inbox = ServicePolicies.from(object, sender, channelTable);
         if (inbox == null || inbox.isEmpty() || outOfTime || object.heldBy != null || !strand.canSuspend()) {
             return Suspended.Reason.SERVE;
         }
@@ -379,7 +379,7 @@ public final class Server {
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
         object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
-        post.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+        channelTable.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }
 
     private ThrowSite siteOf(ActiveObject object, long number, int method, long sender) {

@@ -13,7 +13,7 @@ import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Outbox;
-import idem.engine.frames.Strand;
+import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.protocol.Ordinal;
@@ -101,14 +101,14 @@ public final class Services extends Activity {
         Suspended.Reason stop = shortcut == null ? Suspended.Reason.SERVE : shortcut.serve(running(), sender.id());
         if (stop != null) {
             awaitedSender = sender.id();
-            Strand.current().suspend();
+            ContinuationContext.current().suspend();
             reason = stop;
         }
     }
 
     @Override
     public boolean canWait() {
-        Strand strand = Strand.current();
+        ContinuationContext strand = ContinuationContext.current();
         strand.doubt();
         return strand.canSuspend();
     }
@@ -146,7 +146,7 @@ public final class Services extends Activity {
                 Arrays.copyOf(words.array(), words.size()));
         if (tasks.isCrowded()) {
             caller.interrupted = true;
-            Strand.current().pollSoon();
+            ContinuationContext.current().pollSoon();
         }
         return future;
     }
@@ -174,7 +174,7 @@ public final class Services extends Activity {
 
     /** Suspends the running object until {@code future} has a value. */
     public void await(Cell future) {
-        Strand.current().suspend();
+        ContinuationContext.current().suspend();
         running().awaitedFuture = future;
     }
 
@@ -211,7 +211,7 @@ public final class Services extends Activity {
 
     WordList encode(@Nullable Object value) {
         var words = new WordList();
-        Strand strand = Strand.current();
+        ContinuationContext strand = ContinuationContext.current();
         strand.pin();
         try {
             population.program().values().write(value, words);

@@ -1,11 +1,11 @@
 package idem.engine.serving;
 
+import idem.engine.channels.BlockedChannels;
 import idem.engine.channels.Channel;
-import idem.engine.channels.Jams;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
-import idem.engine.protocol.Inquiry;
-import idem.engine.protocol.Obstacle;
+import idem.engine.protocol.DeadlockProbe;
+import idem.engine.protocol.WaitForEdge;
 import idem.verifier.program.ObjectIds;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the stalls of flow control that only some objects are in, while others keep the run from being quiet.
  *
- * <p>An object that can't move waits for just one other. So an {@link Inquiry} follows those waits from a sender that has long
+ * <p>An object that can't move waits for just one other. So a {@link DeadlockProbe} follows those waits from a sender that has long
  * been held back. It is dropped at an object that can move, or that has already sent what is awaited. If it comes back to that
  * sender, the sender is given more, as it would be once the whole run stood still. One that only waits behind a stall is not, since
  * nothing that it sent would undo it, and its queue would grow for as long as the stall lasts.
@@ -31,14 +31,14 @@ public final class StallFinder {
 
     private final int shard;
     private final Population population;
-    private final Jams jams;
-    private final ObjIntConsumer<Inquiry> toShard;
+    private final BlockedChannels blockedChannels;
+    private final ObjIntConsumer<DeadlockProbe> toShard;
 
-    public StallFinder(int shard, Population population, ObjIntConsumer<Inquiry> toShard) {
+    public StallFinder(int shard, Population population, ObjIntConsumer<DeadlockProbe> toShard) {
         this.shard = shard;
         this.population = population;
         this.toShard = toShard;
-        jams = new Jams(population.post());
+        blockedChannels = new BlockedChannels(population.post());
     }
 
     public void commit() {
@@ -48,22 +48,22 @@ public final class StallFinder {
                 longHeld.add(object.id);
             }
         }
-        jams.keepOnly(longHeld).forEach(lacked -> pursue(Inquiry.into(lacked)));
+        blockedChannels.keepOnly(longHeld).forEach(lacked -> pursue(DeadlockProbe.into(lacked)));
     }
 
     /** Takes an inquiry as far as this shard can. */
-    public void pursue(Inquiry received) {
-        for (Inquiry inquiry = received; inquiry.steps() <= MOST_STEPS; ) {
+    public void pursue(DeadlockProbe received) {
+        for (DeadlockProbe inquiry = received; inquiry.steps() <= MOST_STEPS; ) {
             int home = population.program().shardOf(inquiry.latest().object());
             if (home != shard) {
                 toShard.accept(inquiry, home);
                 return;
             }
-            if (inquiry.latest() instanceof Obstacle.Standstill) {
+            if (inquiry.latest() instanceof WaitForEdge.Standstill) {
                 conclude(inquiry.lacked());
                 return;
             }
-            Obstacle next = behind(inquiry.latest(), inquiry.lacked().sender());
+            WaitForEdge next = behind(inquiry.latest(), inquiry.lacked().sender());
             if (next == null || next.equals(inquiry.earlier())) {
                 return;
             }
@@ -71,19 +71,20 @@ public final class StallFinder {
         }
     }
 
-    private void conclude(Obstacle.Credit lacked) {
+    private void conclude(WaitForEdge.Credit lacked) {
         ActiveObject sender = population.find(lacked.sender());
         if (sender != null && sender.heldBy != null && !sender.queued && sender.commitsHeld >= COMMITS_BEFORE_INQUIRY) {
-            jams.hearStuck(lacked, sender.heldBy);
+            blockedChannels.hearStuck(lacked, sender.heldBy);
         }
     }
 
     /** Returns what keeps an obstacle from being removed, or null if perhaps nothing does. */
-    private @Nullable Obstacle behind(Obstacle obstacle, long asker) {
+    private @Nullable WaitForEdge behind(WaitForEdge obstacle, long asker) {
         return switch (obstacle) {
-            case Obstacle.Credit credit when jams.isOnItsWay(credit) || hasHalted(credit.object()) -> null;
-            case Obstacle.Words words when jams.areOnTheirWay(words) -> null;
-            case Obstacle.Value(long caller, long number) -> obstacleOf(new FutureName(caller, number));
+            case WaitForEdge.Credit credit
+            when blockedChannels.isOnItsWay(credit) || hasHalted(credit.object()) -> null;
+            case WaitForEdge.Words words when blockedChannels.areOnTheirWay(words) -> null;
+            case WaitForEdge.Value(long caller, long number) -> obstacleOf(new FutureName(caller, number));
             default -> obstacleOf(population.find(obstacle.object()), asker);
         };
     }
@@ -94,22 +95,22 @@ public final class StallFinder {
         return object != null && object.failure != null;
     }
 
-    private @Nullable Obstacle obstacleOf(@Nullable ActiveObject object, long asker) {
+    private @Nullable WaitForEdge obstacleOf(@Nullable ActiveObject object, long asker) {
         if (object == null || object.queued || population.futures().borrowed().holdsBlanks(object.id)) {
             return null;
         }
         if (object.heldBy != null) {
             if (object.id == asker) {
-                return new Obstacle.Standstill(asker);
+                return new WaitForEdge.Standstill(asker);
             }
-            return jams.mayBeFreedByOthers(object.id) ? null : Jams.creditFor(object.heldBy);
+            return blockedChannels.mayBeFreedByOthers(object.id) ? null : BlockedChannels.creditFor(object.heldBy);
         }
         Suspended request = object.suspended;
         if (request != null && request.reason() != Suspended.Reason.SERVE) {
             return object.awaitedFuture == null ? null : valueOf(object.awaitedFuture.awaited());
         }
         long sender = request != null ? request.awaitedSender() : senderAwaitedBy(object);
-        return sender < 0 ? null : jams.wordsFor(Channel.requests(sender, object.id));
+        return sender < 0 ? null : blockedChannels.wordsFor(Channel.requests(sender, object.id));
     }
 
     private static long senderAwaitedBy(ActiveObject object) {
@@ -125,7 +126,7 @@ public final class StallFinder {
         return object.inboxes.length == 0 ? ActiveObject.NOBODY : object.inboxes[0].sender();
     }
 
-    private @Nullable Obstacle obstacleOf(FutureName future) {
+    private @Nullable WaitForEdge obstacleOf(FutureName future) {
         Cell cell = population.futures().withoutValue(future);
         if (cell == null) {
             return null;
@@ -134,10 +135,12 @@ public final class StallFinder {
             return valueOf(cell.awaited());
         }
         if (population.isYetToMake(future)) {
-            return new Obstacle.Replay(future.caller());
+            return new WaitForEdge.Replay(future.caller());
         }
         OptionalLong callee = cell.isOfTask() ? OptionalLong.empty() : calleeOf(future.caller(), cell.callee());
-        return callee.isEmpty() ? null : jams.wordsFor(new Channel(callee.getAsLong(), future.caller(), true));
+        return callee.isEmpty()
+                ? null
+                : blockedChannels.wordsFor(new Channel(callee.getAsLong(), future.caller(), true));
     }
 
     /** An object calls only itself, its children and wired objects, of which one may have the name of such a child. */
@@ -160,7 +163,7 @@ public final class StallFinder {
                 : OptionalLong.empty();
     }
 
-    private static Obstacle valueOf(FutureName future) {
-        return new Obstacle.Value(future.caller(), future.number());
+    private static WaitForEdge valueOf(FutureName future) {
+        return new WaitForEdge.Value(future.caller(), future.number());
     }
 }

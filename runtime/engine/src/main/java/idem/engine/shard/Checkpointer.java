@@ -2,8 +2,8 @@ package idem.engine.shard;
 
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
-import idem.engine.protocol.Census;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.TerminationCounts;
 import idem.engine.serving.InitialState;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageReader;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Takes a shard's checkpoints and interim checkpoints, restores it from them, and knows what losing it would cost. */
 final class Checkpointer {
     final Checkpoints checkpoints;
-    final Interims interims;
+    final PreCopier interims;
 
     private final ShardParts parts;
     private final Slices slices;
@@ -31,7 +31,7 @@ final class Checkpointer {
         this.replays = replays;
         shardImage = new ShardImage(parts);
         checkpoints = new Checkpoints(parts.index, parts.world, parts.driver, parts.links);
-        interims = new Interims(parts.index, parts.incarnation, parts.world, checkpoints);
+        interims = new PreCopier(parts.index, parts.incarnation, parts.world, checkpoints);
     }
 
     void start(byte[] initialImage) {
@@ -117,7 +117,7 @@ final class Checkpointer {
         parts.sweeper.checkpoint(parts.population::isAlive);
         parts.population.checkpoint();
 
-        var census = new Census(
+        var census = new TerminationCounts(
                 slices.activity(),
                 parts.population.awake() + parts.tasks.size() + parts.results.beingSaved(),
                 parts.population.held(),

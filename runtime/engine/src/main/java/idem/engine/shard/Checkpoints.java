@@ -7,8 +7,8 @@ import idem.engine.checkpoint.NewLayers;
 import idem.engine.futures.DeferredValues;
 import idem.engine.futures.FutureName;
 import idem.engine.links.Links;
-import idem.engine.protocol.Census;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.TerminationCounts;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class Checkpoints {
     private static final int LEAST_INITIAL_BYTES = 256 << 10;
 
     private final int shard;
-    private final Surroundings world;
+    private final ShardEnvironment world;
     private final Driver driver;
     private final Links links;
     /** The checkpoint that the control group names. */
@@ -51,10 +51,15 @@ final class Checkpoints {
 
     private long lastImageBytes;
 
-    record Taken(int epoch, Image image, DeferredValues deferred, Census census, Report.Usage usage) {}
+    record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
     private record Stored(
-            int epoch, NewLayers added, ImageChain chain, DeferredValues deferred, Census census, Report.Usage usage) {
+            int epoch,
+            NewLayers added,
+            ImageChain chain,
+            DeferredValues deferred,
+            TerminationCounts census,
+            Report.Usage usage) {
         Stored plus(List<Layer> more) {
             List<Layer> layers =
                     Stream.concat(added.layers().stream(), more.stream()).toList();
@@ -62,7 +67,7 @@ final class Checkpoints {
         }
     }
 
-    Checkpoints(int shard, Surroundings world, Driver driver, Links links) {
+    Checkpoints(int shard, ShardEnvironment world, Driver driver, Links links) {
         this.shard = shard;
         this.world = world;
         this.driver = driver;
@@ -136,7 +141,8 @@ final class Checkpoints {
         Taken taken = Objects.requireNonNull(unsealed);
         int epoch = taken.epoch();
         Image image = taken.image();
-        Census census = taken.census().plus(links.hasAllArrived() ? Census.NOTHING : Census.IN_FLIGHT);
+        TerminationCounts census =
+                taken.census().plus(links.hasAllArrived() ? TerminationCounts.NOTHING : TerminationCounts.IN_FLIGHT);
         var none = new NewLayers(List.of(), image.kept());
         var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), census, taken.usage());
         unsealed = null;

@@ -1,7 +1,7 @@
 package idem.engine.shard;
 
 import idem.engine.protocol.Report;
-import idem.engine.trace.Birth;
+import idem.engine.trace.ShardOrigin;
 
 /** Whoever runs a shard. */
 public interface Driver {
@@ -17,7 +17,7 @@ public interface Driver {
     /** Says whether its objects may not run until a commit, or its tasks, free memory. */
     boolean isPaused();
 
-    Birth birth();
+    ShardOrigin birth();
 
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);

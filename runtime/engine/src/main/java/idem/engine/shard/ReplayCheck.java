@@ -1,7 +1,7 @@
 package idem.engine.shard;
 
-import idem.engine.protocol.Agreement;
-import idem.engine.run.Course;
+import idem.engine.protocol.ReplayAgreement;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** Has a shard compare what it has had from a lost incarnation with what the next one sends, and says how far they agree. */
 final class ReplayCheck {
     private final ShardParts parts;
-    private volatile Agreement agreement = Agreement.NONE;
+    private volatile ReplayAgreement agreement = ReplayAgreement.NONE;
     private List<Owner> owners;
     private int ownersEpoch;
 
@@ -42,10 +42,10 @@ final class ReplayCheck {
 
     /** Brings {@link #agreement} up to date. */
     void review() {
-        if (ownersEpoch == Course.FIRST_INCARNATION) {
+        if (ownersEpoch == ExecutionState.FIRST_INCARNATION) {
             return;
         }
-        var next = new Agreement(
+        var next = new ReplayAgreement(
                 hasAgreed() ? ownersEpoch : 0,
                 parts.results.savedCount(),
                 parts.futures.sightings().everExpected());
@@ -54,15 +54,15 @@ final class ReplayCheck {
         }
     }
 
-    Agreement agreement() {
-        Agreement latest = agreement;
-        return latest.valuesAwaited() == parts.futures.sightings().everExpected() ? latest : Agreement.NONE;
+    ReplayAgreement agreement() {
+        ReplayAgreement latest = agreement;
+        return latest.valuesAwaited() == parts.futures.sightings().everExpected() ? latest : ReplayAgreement.NONE;
     }
 
-    Agreement agreementAsBystander(int epoch) {
+    ReplayAgreement agreementAsBystander(int epoch) {
         return parts.futures.sightings().everExpected() == 0
-                ? new Agreement(epoch, parts.results.savedCount(), 0)
-                : Agreement.NONE;
+                ? new ReplayAgreement(epoch, parts.results.savedCount(), 0)
+                : ReplayAgreement.NONE;
     }
 
     BitSet sources() {
@@ -92,6 +92,6 @@ final class ReplayCheck {
     }
 
     private boolean hasEverRestarted(int shard) {
-        return owners.get(shard).incarnation() != Course.FIRST_INCARNATION;
+        return owners.get(shard).incarnation() != ExecutionState.FIRST_INCARNATION;
     }
 }

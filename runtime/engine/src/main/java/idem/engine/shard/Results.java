@@ -5,8 +5,8 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Ordinal;
 import idem.engine.protocol.Publications;
 import idem.engine.protocol.Report;
-import idem.engine.protocol.Withholding;
-import idem.engine.run.Course;
+import idem.engine.protocol.WithheldResults;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.SavedResult;
 import idem.engine.serving.Services;
 import idem.engine.snapshot.ImageReader;
@@ -54,7 +54,7 @@ final class Results {
 
     private final int shard;
     private final int incarnation;
-    private final Surroundings world;
+    private final ShardEnvironment world;
     private final Driver driver;
     private final Tracer tracer;
     /** These come before all that are offered. */
@@ -65,7 +65,7 @@ final class Results {
     private final Set<Long> toldPatterns = new HashSet<>();
 
     private Publications published = Publications.NONE;
-    private Withholding withholding = Withholding.NONE;
+    private WithheldResults withholding = WithheldResults.NONE;
     private long offeredBytes;
     private long withheldBytes;
     private long copiedBytes;
@@ -106,7 +106,7 @@ final class Results {
         }
     }
 
-    Results(int shard, int incarnation, Surroundings world, Driver driver, Tracer tracer) {
+    Results(int shard, int incarnation, ShardEnvironment world, Driver driver, Tracer tracer) {
         this.shard = shard;
         this.incarnation = incarnation;
         this.world = world;
@@ -123,7 +123,7 @@ final class Results {
         return published;
     }
 
-    Withholding withholding() {
+    WithheldResults withholding() {
         return withholding;
     }
 
@@ -167,7 +167,7 @@ final class Results {
                 withheld.addLast(takeFirst());
                 result.content = withheldBytes + result.bytes() > mostBytes ? null : result.content;
                 withheldBytes += result.bytes();
-                withholding = withholding.plus(new Withholding(1, answer.savedThen()));
+                withholding = withholding.plus(new WithheldResults(1, answer.savedThen()));
             } else {
                 break;
             }
@@ -182,7 +182,7 @@ final class Results {
         }
         offeredBytes += withheldBytes;
         withheldBytes = 0;
-        withholding = Withholding.NONE;
+        withholding = WithheldResults.NONE;
     }
 
     void storeAgain(List<BlobRef> blobs) {
@@ -303,7 +303,7 @@ final class Results {
         List<ResultTrace> traces =
                 results.stream().map(result -> result.trace.offeredAt(nowUs)).toList();
         Map<String, Ordinal> ordinals = new LinkedHashMap<>();
-        if (incarnation != Course.FIRST_INCARNATION) {
+        if (incarnation != ExecutionState.FIRST_INCARNATION) {
             results.forEach(result -> ordinals.put(
                     result.name,
                     toldPatterns.add(result.ordinal.object()) ? result.ordinal : result.ordinal.withoutPatterns()));

@@ -1,27 +1,27 @@
 package idem.engine.shard;
 
-import idem.engine.channels.Arrivals;
+import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
 import idem.engine.channels.FusedShards;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.FutureName;
-import idem.engine.futures.Parcel;
-import idem.engine.insight.Glance;
-import idem.engine.insight.Occupation;
+import idem.engine.futures.ValueBatch;
+import idem.engine.insight.CoreActivity;
+import idem.engine.insight.ObjectSummary;
 import idem.engine.links.Header;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
-import idem.engine.protocol.Agreement;
+import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.Inquiry;
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
-import idem.engine.serving.Findings;
-import idem.engine.serving.Glances;
+import idem.engine.serving.ObjectInspector;
+import idem.engine.serving.OutcomeReporter;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Arrival;
@@ -46,7 +46,7 @@ public final class Shard {
     private Direction.Standing standing;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
-    public Shard(int index, Outlook outlook, Surroundings world, Driver driver) {
+    public Shard(int index, RunView outlook, ShardEnvironment world, Driver driver) {
         standing = outlook.standing();
         parts = new ShardParts(index, outlook, world, driver);
         slices = new Slices(parts);
@@ -93,20 +93,20 @@ public final class Shard {
                         describe(e.channel()) + ": " + e.getMessage()
                                 + "; the program or a machine is not deterministic, and nothing more will be published",
                         e);
-                throw new Dismissal();
+                throw new ShardCancellation();
             }
         }
         body.release();
     }
 
-    public void receive(Parcel parcel, long arrivedNs) {
+    public void receive(ValueBatch parcel, long arrivedNs) {
         parts.tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
         parts.subscriptions.receive(
                 parcel, parcel.origin().isFencedOffBy(replays.owners()), parts.links.checkpointed(), parts.futures);
         parts.tracer.tookIn();
     }
 
-    public void see(Outlook outlook) {
+    public void see(RunView outlook) {
         Direction.Standing next = outlook.standing();
         if (next.epoch() != standing.epoch()) {
             checkpointer.endEpoch(next.committed());
@@ -125,7 +125,7 @@ public final class Shard {
         checkpointer.checkpoints.storeDeferred(epoch, name -> parts.subscriptions.isPinned(name, epoch));
     }
 
-    public void pursue(Inquiry inquiry) {
+    public void pursue(DeadlockProbe inquiry) {
         parts.stalls.pursue(inquiry);
     }
 
@@ -142,12 +142,12 @@ public final class Shard {
     }
 
     /** Says how far replays have agreed with what this shard has had. Any thread may call it. */
-    public Agreement agreement() {
+    public ReplayAgreement agreement() {
         return replays.agreement();
     }
 
     /** As {@link #agreement}, for a shard that has had nothing from an incarnation that was over by {@code epoch}. */
-    public Agreement agreementAsBystander(int epoch) {
+    public ReplayAgreement agreementAsBystander(int epoch) {
         return replays.agreementAsBystander(epoch);
     }
 
@@ -264,7 +264,7 @@ public final class Shard {
         var _ = checkpointer.checkpoints.close(-1);
     }
 
-    public Arrivals arrivals() {
+    public BatchReceiver arrivals() {
         return parts.arrivals;
     }
 
@@ -368,15 +368,15 @@ public final class Shard {
 
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
-        return Findings.of(parts.index, parts.population);
+        return OutcomeReporter.of(parts.index, parts.population);
     }
 
-    public Glance glance(Map<String, Double> coresByObject) {
-        return Glances.of(parts.population, coresByObject);
+    public ObjectSummary glance(Map<String, Double> coresByObject) {
+        return ObjectInspector.of(parts.population, coresByObject);
     }
 
     /** Says what the shard is doing, if it has a thread. Any thread may call it. */
-    public Occupation occupation() {
+    public CoreActivity occupation() {
         return slices.occupation();
     }
 

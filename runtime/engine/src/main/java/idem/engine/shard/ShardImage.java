@@ -2,7 +2,7 @@ package idem.engine.shard;
 
 import static java.util.function.Predicate.not;
 
-import idem.engine.channels.PostImage;
+import idem.engine.channels.ChannelTableImage;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.DeferredValues;
@@ -60,14 +60,14 @@ final class ShardImage {
     private record ObjectsPart(ShardParts parts) implements CheckpointParticipant {
         @Override
         public void write(Draft draft) {
-            PostImage.write(parts.post, draft.held, draft.out);
+            ChannelTableImage.write(parts.post, draft.held, draft.out);
             PopulationImage.write(parts.population, parts.services, draft.held, draft.out);
             TaskImage.write(parts.tasks, draft.held.producers(), draft.out);
         }
 
         @Override
         public void read(ImageReader in, List<byte[]> deferred) {
-            PostImage.read(parts.post, parts.links, in);
+            ChannelTableImage.read(parts.post, parts.links, in);
             PopulationImage.read(parts.population, parts.services, in);
             TaskImage.read(parts.tasks, parts.world.program(), in);
         }

@@ -1,18 +1,18 @@
 package idem.engine.shard;
 
-import idem.engine.channels.Arrivals;
-import idem.engine.channels.Dispatch;
-import idem.engine.channels.Post;
-import idem.engine.channels.Sweeper;
+import idem.engine.channels.BatchAssembler;
+import idem.engine.channels.BatchReceiver;
+import idem.engine.channels.ChannelCollector;
+import idem.engine.channels.ChannelTable;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
-import idem.engine.futures.Parcel;
 import idem.engine.futures.Subscriptions;
+import idem.engine.futures.ValueBatch;
 import idem.engine.links.Links;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.Inquiry;
 import idem.engine.serving.Population;
 import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
@@ -26,18 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class ShardParts {
     final int index;
     final int incarnation;
-    final Surroundings world;
+    final ShardEnvironment world;
     final Driver driver;
     final Paging paging;
     final Tracer tracer;
     final Links links;
     final Subscriptions subscriptions;
     final FutureTable futures;
-    final Dispatch dispatch;
+    final BatchAssembler dispatch;
     final LoadGauge gauge;
-    final Post post;
-    final Arrivals arrivals;
-    final Sweeper sweeper;
+    final ChannelTable post;
+    final BatchReceiver arrivals;
+    final ChannelCollector sweeper;
     final Population population;
     final Results results;
     final TaskQueue tasks;
@@ -45,7 +45,7 @@ final class ShardParts {
     final StallFinder stalls;
     final Meter meter = new Meter();
 
-    ShardParts(int index, Outlook outlook, Surroundings world, Driver driver) {
+    ShardParts(int index, RunView outlook, ShardEnvironment world, Driver driver) {
         this.index = index;
         this.world = world;
         this.driver = driver;
@@ -63,15 +63,19 @@ final class ShardParts {
                 world.nanoClock());
         incarnation = outlook.owners().get(index).incarnation();
         subscriptions = new Subscriptions(
-                new Parcel.Origin(index, incarnation), world.relay(), tracer, world.nanoClock(), driver::isDismissed);
+                new ValueBatch.Origin(index, incarnation),
+                world.relay(),
+                tracer,
+                world.nanoClock(),
+                driver::isDismissed);
         futures = new FutureTable(
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
-        dispatch = new Dispatch(index, links, tracer);
+        dispatch = new BatchAssembler(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
-        post = new Post(
+        post = new ChannelTable(
                 index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
-        arrivals = new Arrivals(post, dispatch, subscriptions, links, tracer);
-        sweeper = new Sweeper(post, links);
+        arrivals = new BatchReceiver(post, dispatch, subscriptions, links, tracer);
+        sweeper = new ChannelCollector(post, links);
         population = new Population(
                 program, post, sweeper, futures, tracer, world.tuning().queueBytes());
         post.tell(population);
@@ -101,7 +105,7 @@ final class ShardParts {
         return services.traced();
     }
 
-    private void passOn(Inquiry inquiry, int shard) {
+    private void passOn(DeadlockProbe inquiry, int shard) {
         world.network().toHost(links.nodeOf(shard), new Direction.Inquire(shard, inquiry).toPacket());
     }
 
@@ -111,7 +115,7 @@ final class ShardParts {
 
     void leaveIfDismissed() {
         if (driver.isDismissed()) {
-            throw new Dismissal();
+            throw new ShardCancellation();
         }
     }
 

@@ -1,8 +1,8 @@
 package idem.engine.shard;
 
-import idem.engine.insight.Occupation;
+import idem.engine.insight.CoreActivity;
 import idem.engine.scheduling.Work;
-import idem.engine.serving.Glances;
+import idem.engine.serving.ObjectInspector;
 import idem.engine.serving.Server;
 import idem.engine.tasks.TaskRunner;
 import idem.engine.trace.WaitKind;
@@ -18,7 +18,7 @@ final class Slices {
     private final TaskRunner taskRunner;
     private final Server server;
 
-    private volatile Occupation.Stage stage = Occupation.Stage.MESSAGES;
+    private volatile CoreActivity.Stage stage = CoreActivity.Stage.MESSAGES;
     private boolean inTasks;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
@@ -51,7 +51,7 @@ final class Slices {
 
     /** Returns the time. */
     long beginSnapshot() {
-        stage = Occupation.Stage.CHECKPOINT;
+        stage = CoreActivity.Stage.CHECKPOINT;
         long startNs = parts.nowNs();
         parts.tracer.begin(WaitKind.CHECKPOINT, startNs);
         return startNs;
@@ -112,7 +112,7 @@ final class Slices {
         server.runSlice(parts.world.tuning().pollQuantum());
         computingSlices = 0;
         long nowNs = parts.nowNs();
-        stage = Occupation.Stage.MESSAGES;
+        stage = CoreActivity.Stage.MESSAGES;
         parts.tracer.begin(WaitKind.MESSAGES, nowNs);
         return nowNs;
     }
@@ -131,12 +131,12 @@ final class Slices {
         return computingSlices;
     }
 
-    Occupation occupation() {
-        Occupation.Stage now = stage;
-        if (now != Occupation.Stage.OBJECTS) {
-            return new Occupation(now, "", "");
+    CoreActivity occupation() {
+        CoreActivity.Stage now = stage;
+        if (now != CoreActivity.Stage.OBJECTS) {
+            return new CoreActivity(now, "", "");
         }
-        return inTasks ? new Occupation(now, lastRunning(), "(tasks)") : Glances.running(parts.services);
+        return inTasks ? new CoreActivity(now, lastRunning(), "(tasks)") : ObjectInspector.running(parts.services);
     }
 
     String lastRunning() {
@@ -144,8 +144,8 @@ final class Slices {
     }
 
     void turnToMessages() {
-        if (stage != Occupation.Stage.MESSAGES) {
-            stage = Occupation.Stage.MESSAGES;
+        if (stage != CoreActivity.Stage.MESSAGES) {
+            stage = CoreActivity.Stage.MESSAGES;
             parts.tracer.begin(WaitKind.MESSAGES);
         }
     }
@@ -169,7 +169,7 @@ final class Slices {
         sliceEndNs = nowNs + lengthNs;
         inTasks = work == Work.TASKS;
         parts.tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);
-        stage = Occupation.Stage.OBJECTS;
+        stage = CoreActivity.Stage.OBJECTS;
     }
 
     /** An object that has nothing to do is most often woken by an arrival, and then its wait counts for nothing. */

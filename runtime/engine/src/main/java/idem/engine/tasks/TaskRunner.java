@@ -6,8 +6,8 @@ import idem.api.spi.Activity;
 import idem.engine.calls.PlainReader;
 import idem.engine.calls.WordList;
 import idem.engine.frames.Continuation;
+import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.Dispatcher;
-import idem.engine.frames.Strand;
 import idem.engine.plan.LoadedProgram;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Route;
@@ -38,7 +38,7 @@ public final class TaskRunner implements Dispatcher {
     private final int mostQuantum;
     private final boolean roundTrips;
     private final BooleanSupplier yieldTest = this::shouldYield;
-    private Strand strand = Strand.current();
+    private ContinuationContext strand = ContinuationContext.current();
     private int quantum = 1;
     private long lookedNs;
     private long steps;
@@ -82,7 +82,7 @@ public final class TaskRunner implements Dispatcher {
     public void runSlice() {
         long startNs = nanoClock.getAsLong();
         lookedNs = startNs;
-        strand = Strand.beginSlice(yieldTest, quantum);
+        strand = ContinuationContext.beginSlice(yieldTest, quantum);
         try {
             long endNs = startNs;
             for (Task task = queue.first(); task != null; ) {

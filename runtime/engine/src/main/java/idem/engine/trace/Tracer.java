@@ -13,7 +13,7 @@ public final class Tracer {
     private final NodeTrace node;
     private final RunClock clock;
     private final Naming naming;
-    private final Birth birth;
+    private final ShardOrigin birth;
     private final Supplier<@Nullable Traced> latest;
     private final TimeSheet sheet;
     private final Cause born;
@@ -24,7 +24,7 @@ public final class Tracer {
     private @Nullable Cause arrived;
 
     /** Makes a tracer for a shard that is about to be built. {@code latest} gives the object that runs or ran last. */
-    public Tracer(NodeTrace node, Naming naming, Birth birth, Supplier<@Nullable Traced> latest) {
+    public Tracer(NodeTrace node, Naming naming, ShardOrigin birth, Supplier<@Nullable Traced> latest) {
         this.node = node;
         this.naming = naming;
         this.birth = birth;

@@ -75,7 +75,7 @@ class BundlerTest {
         }
 
         @Override
-        public CompletableFuture<BlobRef> putLasting(byte[] content) {
+        public CompletableFuture<BlobRef> putDurable(byte[] content) {
             throw new UnsupportedOperationException();
         }
 

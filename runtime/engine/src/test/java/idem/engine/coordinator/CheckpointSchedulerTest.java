@@ -2,7 +2,7 @@ package idem.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.protocol.Exposure;
+import idem.engine.protocol.WorkAtRisk;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -90,7 +90,7 @@ class CheckpointSchedulerTest {
 
     @Test
     void aReplayIsAsLongAsItsLongestShardOrItsShareOfTheCores() {
-        Exposure exposure = Exposure.NONE.plus(300).plus(500).plus(400);
+        WorkAtRisk exposure = WorkAtRisk.NONE.plus(300).plus(500).plus(400);
         assertThat(exposure.replayNs(8)).isEqualTo(500);
         assertThat(exposure.replayNs(2)).isEqualTo(600);
     }

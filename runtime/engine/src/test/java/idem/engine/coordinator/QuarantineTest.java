@@ -3,9 +3,9 @@ package idem.engine.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.Member;
-import idem.engine.protocol.Agreement;
-import idem.engine.protocol.Exposure;
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.WorkAtRisk;
 import idem.engine.run.Progress;
 import java.util.HashMap;
 import java.util.List;
@@ -85,11 +85,11 @@ class QuarantineTest {
                 0,
                 unreachable,
                 Progress.NONE,
-                Exposure.NONE,
+                WorkAtRisk.NONE,
                 List.of(),
                 0,
                 0,
-                Agreement.NONE,
+                ReplayAgreement.NONE,
                 0,
                 List.of());
     }

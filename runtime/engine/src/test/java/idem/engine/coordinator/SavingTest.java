@@ -8,8 +8,8 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
-import idem.engine.protocol.Withholding;
-import idem.engine.run.Course;
+import idem.engine.protocol.WithheldResults;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
@@ -42,23 +42,23 @@ class SavingTest {
 
     @Test
     void theOwnerIsToldOnceItsResultsAreSaved() {
-        publish(0, Course.FIRST_INCARNATION);
+        publish(0, ExecutionState.FIRST_INCARNATION);
         assertThat(state.results()).isEqualTo(RESULTS);
-        assertThat(told).containsExactly(new Direction.Saved(0, Course.FIRST_INCARNATION, "sum"));
+        assertThat(told).containsExactly(new Direction.Saved(0, ExecutionState.FIRST_INCARNATION, "sum"));
     }
 
     /** It would drop them, and its successor may yet start from a checkpoint that it takes after that. */
     @Test
     void anOwnerThatIsFencedOffIsNotToldSo() {
         moveTo(1);
-        publish(0, Course.FIRST_INCARNATION);
+        publish(0, ExecutionState.FIRST_INCARNATION);
         assertThat(state.results()).isEmpty();
         assertThat(told).isEmpty();
     }
 
     @Test
     void resultsOfAShardThatTheRunLacksAreIgnored() {
-        publish(7, Course.FIRST_INCARNATION);
+        publish(7, ExecutionState.FIRST_INCARNATION);
         assertThat(state.phase()).isEqualTo(Phase.RUNNING);
         assertThat(state.results()).isEmpty();
         assertThat(told).isEmpty();
@@ -78,7 +78,9 @@ class SavingTest {
 
     private void publish(int shard, int incarnation) {
         coordinator.receive(
-                0, new Report.Published(shard, incarnation, RESULTS, List.of(), Map.of(), Withholding.NONE).toPacket());
+                0,
+                new Report.Published(shard, incarnation, RESULTS, List.of(), Map.of(), WithheldResults.NONE)
+                        .toPacket());
         update();
     }
 

@@ -22,7 +22,7 @@ public final class Probe {
     public <T> Future<T> later(T value) {
         return () -> {
             if (waits && ++gets % 3 != 0) {
-                Strand.current().suspend();
+                ContinuationContext.current().suspend();
                 return dummy();
             }
             return value;
@@ -31,7 +31,7 @@ public final class Probe {
 
     /** {@return a future that says whether its {@code get} could have suspended} */
     public Future<Boolean> couldWait() {
-        return () -> Strand.current().canSuspend();
+        return () -> ContinuationContext.current().canSuspend();
     }
 
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Of the wrong type, so that any use of it fails.

@@ -70,7 +70,7 @@ final class SumRuns {
         Object sums = type.getConstructor().newInstance();
         Method loop = type.getMethod(
                 name, double.class, int.class, int.class, double.class, double.class, long.class, int.class);
-        Strand strand = Strand.beginSlice(() -> true, 1);
+        ContinuationContext strand = ContinuationContext.beginSlice(() -> true, 1);
         for (int call = 0; call < CALLS; call++) {
             // The second call is long, so the others run what the JIT has made of the kernel.
             int turns = call == 1 ? 300_000 : turns();
@@ -84,7 +84,7 @@ final class SumRuns {
         }
     }
 
-    private @Nullable Object resume(Strand strand) {
+    private @Nullable Object resume(ContinuationContext strand) {
         Continuation frames = strand.takeContinuation();
         List<Long> words = new ArrayList<>();
         while (!frames.isEmpty()) {

@@ -41,7 +41,7 @@ class SuspensionTest {
         public void serve(Sender sender) {
             asked.add(sender);
             if (asked.size() == 1) {
-                Strand.current().suspend();
+                ContinuationContext.current().suspend();
             }
         }
 
@@ -105,7 +105,7 @@ class SuspensionTest {
             return true;
         });
         assertThatThrownBy(() -> trial.run(PROGRAM, name)).isInstanceOf(Abort.class);
-        assertThat(Strand.current().suspending()).isFalse();
+        assertThat(ContinuationContext.current().suspending()).isFalse();
     }
 
     /** Each case runs one method under a frame that can't be saved, and then directly. */
@@ -126,21 +126,21 @@ class SuspensionTest {
 
     @Test
     void aPinnedStrandPollsButCarriesOn() {
-        Strand.current().pin();
+        ContinuationContext.current().pin();
         try {
             Trial trial = new Trial(false).run(PROGRAM, "Frames$Deep");
             assertThat(trial.yieldTests).isPositive();
             assertThat(trial.locations).isEmpty();
-            assertThat(Strand.current().canSuspend()).isFalse();
+            assertThat(ContinuationContext.current().canSuspend()).isFalse();
         } finally {
-            Strand.current().unpin();
+            ContinuationContext.current().unpin();
         }
     }
 
     @Test
     void pollSoonCutsTheQuantumShort() {
         Trial trial = new Trial(true).polling(1_000_000, () -> true);
-        trial.watching(_ -> Strand.current().pollSoon()).run(PROGRAM, "Frames$WaitsThenLoops");
+        trial.watching(_ -> ContinuationContext.current().pollSoon()).run(PROGRAM, "Frames$WaitsThenLoops");
         assertThat(trial.yieldTests).isEqualTo(4);
     }
 
@@ -180,7 +180,7 @@ class SuspensionTest {
 
     @Test
     void aContinuationResumesOnAnotherThreadInAnotherCopyOfTheProgram() throws Exception {
-        Strand strand = Strand.current();
+        ContinuationContext strand = ContinuationContext.current();
         strand.setQuantum(40);
         strand.setYieldTest(() -> true);
         var _ = PROGRAM.start("Frames$Deep", new Probe(false));
@@ -188,8 +188,9 @@ class SuspensionTest {
         Continuation continuation = strand.takeContinuation();
 
         ResumePoints elsewhere = new LoadedProgram(PROGRAM.classes).resumePoints;
-        var result = new FutureTask<>(() -> String.valueOf(Strand.current().resume(continuation, elsewhere)));
-        new StrandThread(result, "elsewhere").start();
+        var result = new FutureTask<>(
+                () -> String.valueOf(ContinuationContext.current().resume(continuation, elsewhere)));
+        new ProgramThread(result, "elsewhere").start();
         assertThat(result.get()).isEqualTo("100");
     }
 
@@ -207,7 +208,7 @@ class SuspensionTest {
         assertThat(trial.history()).isEqualTo(new Trial(false).run(big, "Big").history());
         assertThat(trial.yieldTests).isPositive();
         assertThat(trial.locations).isEmpty();
-        assertThat(Strand.current().canSuspend()).isTrue();
+        assertThat(ContinuationContext.current().canSuspend()).isTrue();
     }
 
     @Test

@@ -35,7 +35,7 @@ final class Trial {
     }
 
     Trial run(LoadedProgram program, String name) {
-        Strand strand = Strand.current();
+        ContinuationContext strand = ContinuationContext.current();
         strand.setQuantum(quantum);
         strand.setYieldTest(() -> {
             yieldTests++;
@@ -66,7 +66,7 @@ final class Trial {
         return history;
     }
 
-    private void resume(Strand strand, Continuation continuation, LoadedProgram program) {
+    private void resume(ContinuationContext strand, Continuation continuation, LoadedProgram program) {
         try {
             outcome = strand.resume(continuation, program.resumePoints);
         } catch (Exception thrown) {

@@ -166,7 +166,7 @@ class FutureTableTest {
     @Test
     void aRestoredShardNamesOnlyTheLinksThatItsCheckpointPinned() {
         Cell last = history(table(true));
-        Parcel parcel = Parcel.ofSmall(new Parcel.Origin(0, 2), List.of(last), 0, new byte[0]);
+        ValueBatch parcel = ValueBatch.ofSmall(new ValueBatch.Origin(0, 2), List.of(last), 0, new byte[0]);
         for (boolean lacked : new boolean[] {true, false}) {
             FutureTable before = table(false);
             if (lacked) {
@@ -274,7 +274,7 @@ class FutureTableTest {
     }
 
     private static Cell take(FutureTable table, Cell large) {
-        Parcel parcel = Parcel.ofLarge(new Parcel.Origin(0, 2), large, 0, new byte[0]);
+        ValueBatch parcel = ValueBatch.ofLarge(new ValueBatch.Origin(0, 2), large, 0, new byte[0]);
         return table.absorb(new WordCursor(parcel.contents()), parcel.largeValue())[0];
     }
 

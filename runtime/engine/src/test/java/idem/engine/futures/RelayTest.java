@@ -20,7 +20,7 @@ class RelayTest {
     private static final int NODES = 97;
     private static final int HOME = 0;
     private static final FutureName NAME = new FutureName(HOME, 5);
-    private static final Parcel.Origin ORIGIN = new Parcel.Origin(HOME, 2);
+    private static final ValueBatch.Origin ORIGIN = new ValueBatch.Origin(HOME, 2);
 
     /** The 96 subscribers make 32 branches of three, so this node passes values on to the next two. */
     private static final int MIDDLE = 1;
@@ -65,7 +65,8 @@ class RelayTest {
 
     @Test
     void aHostThatKnowsNoOwnersYetTakesALargeValueThatNobodyWants() {
-        var large = new Parcel(ORIGIN, List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
+        var large = new ValueBatch(
+                ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[] {1}, Arrival.NO_CHAIN);
         relays.get(HOME).spread(large, List.of(MIDDLE));
         ownersAreKnown = false;
 
@@ -143,8 +144,8 @@ class RelayTest {
 
     @Test
     void aLargeValueIsPassedOnByTheNodeThatItsSubscriberWasReferredTo() {
-        var parcel =
-                new Parcel(ORIGIN, List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
+        var parcel = new ValueBatch(
+                ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2, 3).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
 
@@ -188,8 +189,8 @@ class RelayTest {
 
     @Test
     void norIsItPassedOnToASubscriberThatWasReferredToIt() {
-        var parcel =
-                new Parcel(ORIGIN, List.of(NAME), Parcel.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
+        var parcel = new ValueBatch(
+                ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
         relays.get(HOME).spread(parcel, List.of(1));
@@ -224,9 +225,14 @@ class RelayTest {
         }
     }
 
-    private static Parcel parcelOf(FutureName name) {
-        return new Parcel(
-                ORIGIN, List.of(name), Parcel.FOR_EVER, new int[] {42}, Parcel.NO_LARGE_VALUE, Arrival.NO_CHAIN);
+    private static ValueBatch parcelOf(FutureName name) {
+        return new ValueBatch(
+                ORIGIN,
+                List.of(name),
+                ValueBatch.FOR_EVER,
+                new int[] {42},
+                ValueBatch.NO_LARGE_VALUE,
+                Arrival.NO_CHAIN);
     }
 
     private final class Node implements Network, Relay.Surroundings {
@@ -271,12 +277,12 @@ class RelayTest {
         }
 
         @Override
-        public boolean isFencedOff(Parcel.Origin origin) {
+        public boolean isFencedOff(ValueBatch.Origin origin) {
             return homeHasRestarted;
         }
 
         @Override
-        public void deliver(Parcel parcel, BitSet shards) {
+        public void deliver(ValueBatch parcel, BitSet shards) {
             shards.stream().forEach(shard -> deliveries.add(new Delivery(shard, parcel.names(), parcel.contents()[0])));
         }
     }

@@ -38,7 +38,7 @@ class LinksTest {
             receiver.tick();
         }
         assertThat(carry(receiver, sender))
-                .extracting(Conveyor.Packet::lingerNs)
+                .extracting(WriteCoalescer.Packet::lingerNs)
                 .containsExactly(Links.IDLE_LINGER_NS);
 
         assertThat(checkpoint(1)).isEmpty();
@@ -76,20 +76,20 @@ class LinksTest {
         var _ = carry(sender, receiver);
     }
 
-    private List<Conveyor.Packet> checkpoint(int epoch) {
+    private List<WriteCoalescer.Packet> checkpoint(int epoch) {
         sender.checkpoint(epoch);
         return carry(sender, receiver);
     }
 
-    private List<Conveyor.Packet> carry(Links from, Links to) {
+    private List<WriteCoalescer.Packet> carry(Links from, Links to) {
         from.endTurn();
-        List<Conveyor.Packet> packets = network.take();
+        List<WriteCoalescer.Packet> packets = network.take();
         packets.forEach(packet -> to.receive(packet.bytes(), packet.size() - Header.BATCH_BYTES));
         return packets;
     }
 
     private Links linksOf(int shard) {
-        var conveyor = new Conveyor(OWNERS.get(shard).node(), network, _ -> false, () -> nowNs);
-        return new Links(shard, OWNERS, 0, conveyor, new Pages(), new RunClock(() -> nowNs), () -> nowNs);
+        var coalescer = new WriteCoalescer(OWNERS.get(shard).node(), network, _ -> false, () -> nowNs);
+        return new Links(shard, OWNERS, 0, coalescer, new Pages(), new RunClock(() -> nowNs), () -> nowNs);
     }
 }

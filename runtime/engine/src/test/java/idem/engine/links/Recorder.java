@@ -6,10 +6,10 @@ import java.util.List;
 
 /** The network of a node in a large cluster, which keeps what it is given. */
 final class Recorder implements Network {
-    private final List<Conveyor.Packet> packets = new ArrayList<>();
+    private final List<WriteCoalescer.Packet> packets = new ArrayList<>();
 
-    List<Conveyor.Packet> take() {
-        List<Conveyor.Packet> taken = List.copyOf(packets);
+    List<WriteCoalescer.Packet> take() {
+        List<WriteCoalescer.Packet> taken = List.copyOf(packets);
         packets.clear();
         return taken;
     }
@@ -21,7 +21,7 @@ final class Recorder implements Network {
 
     @Override
     public void toHostLingering(int node, byte[] packet, long lingerNs) {
-        packets.add(new Conveyor.Packet(node, packet, lingerNs));
+        packets.add(new WriteCoalescer.Packet(node, packet, lingerNs));
     }
 
     @Override

@@ -1,6 +1,6 @@
 package idem.engine.placement;
 
-import idem.engine.partition.Line;
+import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -43,10 +43,10 @@ final class ModelRun {
     private long nowNs;
 
     ModelRun(int nodes, int shards, double workEach) {
-        this(nodes, shards, workEach, Line.EMPTY);
+        this(nodes, shards, workEach, PlacementOrder.EMPTY);
     }
 
-    ModelRun(int nodes, int shards, double workEach, Line line) {
+    ModelRun(int nodes, int shards, double workEach, PlacementOrder line) {
         members = members(nodes);
         rebalancer = new Rebalancer(line, shards, members, 0);
         work = new double[shards];

@@ -3,7 +3,7 @@ package idem.engine.placement;
 import static idem.engine.placement.ModelRun.members;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.partition.Line;
+import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ class RebalancerTest {
 
     @Test
     void shardsThatStartTogetherArePartedIfTheyFillTheirNode() {
-        var small = new Rebalancer(Line.EMPTY.withColocated(new int[] {0, 1, 2}), 60, run.members, 0);
+        var small = new Rebalancer(PlacementOrder.EMPTY.withColocated(new int[] {0, 1, 2}), 60, run.members, 0);
         var nodes = small.start(run.members, 0);
         assertThat(nodes.get(0)).isEqualTo(nodes.get(1)).isEqualTo(nodes.get(2));
         assertThat(nodes.values().stream().distinct()).hasSize(NODES);
@@ -159,7 +159,7 @@ class RebalancerTest {
 
     @Test
     void aHubsNodeIsLeftRoom() {
-        var withHub = new ModelRun(NODES, 6 * NODES + 1, 0.02, new Line(new int[0], new int[0], 6 * NODES));
+        var withHub = new ModelRun(NODES, 6 * NODES + 1, 0.02, new PlacementOrder(new int[0], new int[0], 6 * NODES));
         withHub.work[6 * NODES] = 0.06;
         withHub.run(10);
         assertThat(withHub.shardsOn(withHub.owners[6 * NODES])).isLessThanOrEqualTo(3);

@@ -13,7 +13,7 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
 /** Facts about single instructions. */
 final class Instructions {
     /** The engine's class that the rewritten code calls. */
-    static final String STRAND = "idem/engine/frames/Strand";
+    static final String STRAND = "idem/engine/frames/ContinuationContext";
 
     private Instructions() {}
 

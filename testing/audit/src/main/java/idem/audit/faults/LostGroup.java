@@ -9,7 +9,7 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.local.LocalNode;
 import idem.cluster.node.DiskReader;
 import idem.cluster.protocol.RunStatus;
-import idem.cluster.recovery.Findings;
+import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.store.Sha256;
 import idem.engine.run.SavedResult;
@@ -69,7 +69,7 @@ record LostGroup(Site site, Copies copies, List<Logbook> records) {
     }
 
     private static Set<Saved> onDisks(List<LocalNode> nodes) throws IOException {
-        Findings findings = new Findings();
+        DiskInventory findings = new DiskInventory();
         for (LocalNode node : nodes) {
             findings.add(node.index(), new DiskReader(node.data()).contents());
         }

@@ -3,7 +3,7 @@ package idem.testkit.simulation;
 import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 
-import idem.engine.frames.StrandThread;
+import idem.engine.frames.ProgramThread;
 import idem.engine.host.HostSettings;
 import idem.engine.protocol.Direction;
 import idem.engine.shard.Tuning;
@@ -58,7 +58,7 @@ public final class HarshSchedules {
                             }
                             return simulation.finish();
                         },
-                        task -> new StrandThread(task, "schedule").start())
+                        task -> new ProgramThread(task, "schedule").start())
                 .join();
     }
 

@@ -4,9 +4,9 @@ import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.CopyStatus;
+import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
-import idem.cluster.protocol.Vitals;
 import idem.engine.insight.ClassView;
 import idem.engine.run.Phase;
 import io.micrometer.core.instrument.Counter;
@@ -65,7 +65,7 @@ public final class Metrics {
         inspection.runs().forEach(this::addRun);
     }
 
-    private void addVitals(Tags tags, Vitals vitals) {
+    private void addVitals(Tags tags, ProcessMetrics vitals) {
         gauge("node.heap.used.bytes", "Heap in use, garbage included", tags, vitals.heapUsedBytes());
         gauge("node.heap.max.bytes", "The heap's limit", tags, vitals.heapMaxBytes());
         gauge("node.disk.free.bytes", "Free space under the data folder", tags, vitals.diskFreeBytes());

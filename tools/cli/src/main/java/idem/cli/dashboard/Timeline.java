@@ -1,7 +1,7 @@
 package idem.cli.dashboard;
 
 import idem.cluster.client.RunInspection;
-import idem.engine.insight.Effort;
+import idem.engine.insight.CoreUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +15,7 @@ public final class Timeline {
     private long stride = 1;
 
     /** The count of requests is a total, which steps back at a recovery. */
-    public record Point(long atMs, long requests, Effort effort, int recoveries) {
+    public record Point(long atMs, long requests, CoreUsage effort, int recoveries) {
         static Point of(long atMs, RunInspection run) {
             return new Point(
                     atMs,

@@ -3,12 +3,12 @@ package idem.cli.report;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.NodeRecord;
 import idem.engine.insight.ClassView;
-import idem.engine.insight.Doing;
-import idem.engine.insight.Effort;
+import idem.engine.insight.CoreActivity;
+import idem.engine.insight.CoreUsage;
 import idem.engine.insight.HostView;
+import idem.engine.insight.ObjectActivity;
 import idem.engine.insight.ObjectView;
-import idem.engine.insight.Occupation;
-import idem.engine.insight.Silence;
+import idem.engine.insight.UnresponsiveShard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ record Diagnosis(List<String> troubles, String pace) {
                     + " or on a node that is silent");
         }
         run.objects().stoppages().stream()
-                .filter(stoppage -> stoppage.example().doing() == Doing.HALTED)
+                .filter(stoppage -> stoppage.example().doing() == ObjectActivity.HALTED)
                 .limit(MOST_OF_A_KIND)
                 .forEach(halted -> troubles.add(halted.example().name() + " "
                         + halted.example().describe()
@@ -59,9 +59,9 @@ record Diagnosis(List<String> troubles, String pace) {
     private static List<String> stuckShards(RunInspection run) {
         List<String> stuck = new ArrayList<>();
         run.hosts().forEach((node, host) -> {
-            for (Silence silence : host.silent()) {
-                Occupation occupation = silence.occupation();
-                if (occupation != null && occupation.stage() == Occupation.Stage.OBJECTS) {
+            for (UnresponsiveShard silence : host.silent()) {
+                CoreActivity occupation = silence.occupation();
+                if (occupation != null && occupation.stage() == CoreActivity.Stage.OBJECTS) {
                     stuck.add(
                             occupation.object() + " has not let go of its core on " + node.address()
                                     + (silence.location().isEmpty() ? "" : ", at " + silence.location())
@@ -76,7 +76,7 @@ record Diagnosis(List<String> troubles, String pace) {
         if (run.hosts().isEmpty()) {
             return "no node has reported on it yet";
         }
-        Effort effort = run.effort();
+        CoreUsage effort = run.effort();
         if (effort.checkpoints() > HALF * effort.total() && effort.total() > HALF) {
             return "checkpoints take " + Units.percent(effort.checkpoints() / effort.total())
                     + " of the time; state in primitive arrays is the cheapest to save";

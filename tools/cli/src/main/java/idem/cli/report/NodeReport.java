@@ -3,8 +3,8 @@ package idem.cli.report;
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Vitals;
 import idem.cluster.store.BlobStore;
 import idem.engine.insight.HostView;
 import java.util.Collection;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param vitals null if it did not answer
  * @param hosted its parts in the runs that were asked about
  */
-record NodeReport(NodeRecord node, String role, @Nullable Vitals vitals, Collection<HostView> hosted) {
+record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals, Collection<HostView> hosted) {
     /** The order in which an operator wants them, when there is no room for all. */
     static final Comparator<NodeReport> MOST_NOTABLE_FIRST = Comparator.comparing(
                     (NodeReport report) -> report.health().equals("ok"))

@@ -1,11 +1,11 @@
 package idem.cli.report;
 
 import idem.cluster.client.RunInspection;
+import idem.engine.insight.BlockedGroup;
 import idem.engine.insight.ClassView;
-import idem.engine.insight.Effort;
-import idem.engine.insight.Glance;
+import idem.engine.insight.CoreUsage;
+import idem.engine.insight.ObjectSummary;
 import idem.engine.insight.ObjectView;
-import idem.engine.insight.Stoppage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +16,7 @@ public record RunReport(RunInspection run) {
 
     List<String> lines() {
         Diagnosis diagnosis = Diagnosis.of(run);
-        Effort effort = run.effort();
+        CoreUsage effort = run.effort();
         List<String> lines = new ArrayList<>(List.of(StatusReport.line(run.status())));
         diagnosis.troubles().forEach(trouble -> lines.add("  ! " + trouble));
         lines.add("  " + diagnosis.pace());
@@ -26,7 +26,7 @@ public record RunReport(RunInspection run) {
         lines.add("  "
                 + (run.status().committedEpoch() == 0 ? "no checkpoint yet, after " : "the last checkpoint's age is ")
                 + Units.seconds(run.checkpointAgeMs()));
-        Glance objects = run.objects();
+        ObjectSummary objects = run.objects();
         lines.addAll(classTable(objects.classes()).lines(MOST_GROUPS));
         lines.addAll(objectLines("BUSIEST", objects.busiest()));
         lines.addAll(waitTable(objects.stoppages()).lines(MOST_GROUPS));
@@ -41,7 +41,7 @@ public record RunReport(RunInspection run) {
 
     Json json() {
         Diagnosis diagnosis = Diagnosis.of(run);
-        Glance objects = run.objects();
+        ObjectSummary objects = run.objects();
         return StatusReport.json(run.status())
                 .put("troubles", diagnosis.troubles())
                 .put("pace", diagnosis.pace())
@@ -65,7 +65,7 @@ public record RunReport(RunInspection run) {
                                 .toList());
     }
 
-    public static Json json(Effort effort) {
+    public static Json json(CoreUsage effort) {
         return new Json()
                 .put("objects", effort.objects())
                 .put("messages", effort.messages())
@@ -100,7 +100,7 @@ public record RunReport(RunInspection run) {
         return table.lines(MOST_OBJECTS);
     }
 
-    private static Table waitTable(List<Stoppage> stoppages) {
+    private static Table waitTable(List<BlockedGroup> stoppages) {
         var table = new Table(">STOPPED", "CLASS", ">QUEUED", "SUCH AS");
         stoppages.forEach(stoppage -> table.add(
                 Units.count(stoppage.objects()),
@@ -135,7 +135,7 @@ public record RunReport(RunInspection run) {
                 .put("queued", object.queued());
     }
 
-    private static Json json(Stoppage stoppage) {
+    private static Json json(BlockedGroup stoppage) {
         return new Json()
                 .put("objects", stoppage.objects())
                 .put("queued", stoppage.queued())

@@ -5,8 +5,8 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
-import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
@@ -63,27 +63,27 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
-    private final Seat seat;
+    private final VoterId seat;
     private final Calls calls;
     private final Fence fence;
-    private final SeatStorage files;
+    private final VoterStorage files;
     private final VoteFile vote;
-    private final Supplier<SeatReport> own;
+    private final Supplier<VoterReport> own;
     private final Supplier<Set<Long>> draws;
-    private final Strangers strangers;
-    private final Intake intake = new Intake();
+    private final UnknownCandidates unknownCandidates;
+    private final AppendSerializer appendSerializer = new AppendSerializer();
     private final Function<RaftPeerId, Optional<Address>> configured;
     /** Ratis names a seat here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
 
     CarriedRpc(
-            Seat seat,
+            VoterId seat,
             Calls calls,
             Fence fence,
-            SeatStorage files,
-            Supplier<SeatReport> own,
+            VoterStorage files,
+            Supplier<VoterReport> own,
             Supplier<Set<Long>> draws,
-            Strangers strangers,
+            UnknownCandidates unknownCandidates,
             Function<RaftPeerId, Optional<Address>> configured) {
         this.seat = seat;
         this.calls = calls;
@@ -92,7 +92,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         this.vote = files.vote();
         this.own = own;
         this.draws = draws;
-        this.strangers = strangers;
+        this.unknownCandidates = unknownCandidates;
         this.configured = configured;
     }
 
@@ -110,8 +110,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 require(admits(request));
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
                 RequestVoteReplyProto answer =
-                        call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && strangers.include(candidate)
-                                ? strangers.judge(request, logOf(request), server)
+                        call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && unknownCandidates.include(candidate)
+                                ? unknownCandidates.judge(request, logOf(request), server)
                                 : leaveToRatis(request, server);
                 fence.promise(vote.current().term(), own.get().log());
                 yield answer;
@@ -119,12 +119,12 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                yield promising(request, intake.append(request, server));
+                yield promising(request, appendSerializer.append(request, server));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getLeaderTerm());
-                InstallSnapshotReplyProto answer = intake.install(request, server);
+                InstallSnapshotReplyProto answer = appendSerializer.install(request, server);
                 fence.promise(request.getLeaderTerm(), own.get().log());
                 yield answer;
             }
@@ -144,12 +144,12 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             throws IOException {
         AppendEntriesRequestProto beat = heartbeatFor(batch.getServerRequest(), endOf(batch), server);
         AppendEntriesRequestProto request = batch.toBuilder().mergeFrom(beat).build();
-        return intake.withoutLeader(
-                beat, server, () -> fit.test(own.get().log()), () -> intake.append(request, server));
+        return appendSerializer.withoutLeader(
+                beat, server, () -> fit.test(own.get().log()), () -> appendSerializer.append(request, server));
     }
 
     boolean isLogInDoubt() {
-        return intake.isInDoubt();
+        return appendSerializer.isInDoubt();
     }
 
     /** A candidate votes for itself, so it must pass its own fence. */
@@ -227,8 +227,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 .setServerRequest(beat.getServerRequest())
                 .setLeaderTerm(beat.getLeaderTerm())
                 .build();
-        return intake.withoutLeader(
-                beat, server, () -> own.get().log().isBefore(end), () -> intake.install(request, server));
+        return appendSerializer.withoutLeader(
+                beat, server, () -> own.get().log().isBefore(end), () -> appendSerializer.install(request, server));
     }
 
     /** Ratis takes entries only from a leader of its own term or a later one, and heeds only one leader in a term. */
@@ -257,7 +257,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     /** A candidate ignores a vote from a seat that owns to an empty log. Here the fence has judged whether that is safe. */
     private RequestVoteReplyProto leaveToRatis(RequestVoteRequestProto request, RaftServer server) throws IOException {
-        Newcomer.wakeFor(request, server);
+        JoiningVoter.wakeFor(request, server);
         RequestVoteReplyProto answer = server.requestVote(request);
         if (!answer.getServerReply().getSuccess()) {
             return answer;
@@ -273,7 +273,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     private void follow(long leaderTerm) throws IOException {
         require(fence.admitsLeader(leaderTerm));
-        strangers.heardFromLeader();
+        unknownCandidates.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
     }
 

@@ -47,13 +47,13 @@ final class LedgerMachine extends BaseStateMachine {
     static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
-    private final SeatStorage files;
+    private final VoterStorage files;
     private final BooleanSupplier mayLead;
     private final Runnable onChange;
     private volatile Ledger ledger = Ledger.EMPTY;
 
     /** @param mayLead says whether the seat's fence admits its own log */
-    LedgerMachine(SeatStorage files, BooleanSupplier mayLead, Runnable onChange) {
+    LedgerMachine(VoterStorage files, BooleanSupplier mayLead, Runnable onChange) {
         this.mayLead = mayLead;
         this.files = files;
         this.onChange = onChange;

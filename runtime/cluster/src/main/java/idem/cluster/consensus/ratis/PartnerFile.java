@@ -1,7 +1,7 @@
 package idem.cluster.consensus.ratis;
 
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,7 +17,7 @@ public final class PartnerFile {
     private final Path file;
     private volatile @Nullable Address partner;
 
-    public PartnerFile(Path folder, Address node, Era era) throws IOException {
+    public PartnerFile(Path folder, Address node, ClusterGeneration era) throws IOException {
         file = folder.resolve("partner-" + suffix(node, era));
         partner = MirroredFile.readAndMend(file)
                 .map(bytes -> Address.parse(new String(bytes, StandardCharsets.UTF_8)))
@@ -30,7 +30,7 @@ public final class PartnerFile {
     }
 
     /** Several nodes may share the folder, and each era has a group of its own. */
-    static String suffix(Address node, Era era) {
+    static String suffix(Address node, ClusterGeneration era) {
         return era + "-" + node.toString().replaceAll("[^\\w.-]", "_");
     }
 

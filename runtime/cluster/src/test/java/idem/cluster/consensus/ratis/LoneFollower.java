@@ -3,7 +3,7 @@ package idem.cluster.consensus.ratis;
 import idem.cluster.consensus.Fence;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
@@ -34,9 +34,9 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 final class LoneFollower implements AutoCloseable {
     static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
 
-    final Voter voter;
+    final RatisReplica voter;
 
-    private final List<Seat> seats;
+    private final List<VoterId> seats;
     private final Transport transport;
 
     LoneFollower(Path folder) throws IOException {
@@ -46,9 +46,9 @@ final class LoneFollower implements AutoCloseable {
     /** @param isFounder if not, it is a new seat, which knows of no voters yet */
     LoneFollower(Path folder, boolean isFounder, Runnable onChange) throws IOException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(3));
-        seats = Seat.founding(config);
+        seats = VoterId.founding(config);
         transport = Transport.client(config);
-        voter = new Voter(
+        voter = new RatisReplica(
                 seats.getFirst(),
                 folder,
                 isFounder ? seats : List.of(),
@@ -67,7 +67,7 @@ final class LoneFollower implements AutoCloseable {
     }
 
     RaftServer.Division division() throws ReflectiveOperationException {
-        Field division = Voter.class.getDeclaredField("division");
+        Field division = RatisReplica.class.getDeclaredField("division");
         division.setAccessible(true);
         return (RaftServer.Division) division.get(voter);
     }
@@ -86,7 +86,7 @@ final class LoneFollower implements AutoCloseable {
     }
 
     AppendEntriesRequestProto.Builder heartbeat(int term) {
-        Seat leader = seats.get(2 - term % 2);
+        VoterId leader = seats.get(2 - term % 2);
         return AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(RaftPeerId.valueOf(leader.id()).toByteString())
@@ -114,7 +114,7 @@ final class LoneFollower implements AutoCloseable {
 
     RaftConfigurationProto.Builder theOtherTwo() {
         RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
-        for (Seat other : seats.subList(1, 3)) {
+        for (VoterId other : seats.subList(1, 3)) {
             voters.addPeersBuilder()
                     .setId(RaftPeerId.valueOf(other.id()).toByteString())
                     .setAddress(other.address().toString())

@@ -2,16 +2,16 @@ package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Replica;
-import idem.cluster.consensus.Seats;
 import idem.cluster.ledger.Entry;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -35,26 +35,26 @@ class NeglectedSeatTest {
     @TempDir
     Path root;
 
-    private final List<Seats> nodes = new ArrayList<>();
+    private final List<LocalVoters> nodes = new ArrayList<>();
     private final List<Transport> transports = new ArrayList<>();
     private final AtomicBoolean killsItsSender = new AtomicBoolean(true);
 
     @AfterEach
     void stop() {
-        nodes.forEach(Seats::close);
+        nodes.forEach(LocalVoters::close);
         transports.forEach(Transport::close);
     }
 
     @Test
     void anIdleLeaderDoesNotKeepAVoterThatItSendsNothing() throws IOException, InterruptedException {
-        Seat seat = offerASeatWhoseSenderDies();
+        VoterId seat = offerASeatWhoseSenderDies();
 
         assertThat(holdsSoon(() -> loggedAt(seat) >= 0)).isTrue();
     }
 
     @Test
     void aBusyLeaderCallsTheChangeOff() throws IOException, InterruptedException {
-        long term = Seat.termOf(offerASeatWhoseSenderDies().id());
+        long term = VoterId.termOf(offerASeatWhoseSenderDies().id());
 
         assertThat(holdsSoon(() -> {
                     leader().ifPresent(voter -> voter.propose(term, new Entry.Suspect(List.of(0))));
@@ -63,7 +63,7 @@ class NeglectedSeatTest {
                 .isTrue();
     }
 
-    private Seat offerASeatWhoseSenderDies() throws IOException, InterruptedException {
+    private VoterId offerASeatWhoseSenderDies() throws IOException, InterruptedException {
         List<Address> addresses = FreePorts.onLoopback(4);
         ClusterConfig config = ClusterConfig.onLoopback(addresses.subList(0, 3));
         for (Address address : addresses) {
@@ -71,9 +71,9 @@ class NeglectedSeatTest {
         }
         assertThat(holdsSoon(() -> leader().isPresent())).isTrue();
         Replica leader = leader().orElseThrow();
-        Seat seat = Seat.create(leader.leadingTerm(), addresses.getLast(), new Random());
+        VoterId seat = VoterId.create(leader.leadingTerm(), addresses.getLast(), new Random());
         nodes.getLast().take(seat).join();
-        List<Seat> seats = new ArrayList<>(leader.seating().seats());
+        List<VoterId> seats = new ArrayList<>(leader.seating().seats());
         seats.add(seat);
         var _ = leader.reseat(leader.leadingTerm(), seats);
         assertThat(holdsSoon(() -> !killsItsSender.get())).isTrue();
@@ -84,17 +84,17 @@ class NeglectedSeatTest {
         Path folder = root.resolve("node-" + nodes.size());
         Transport transport = Transport.listen(config, address, 1, false);
         transports.add(transport);
-        SeatFolders.format(folder, config, address);
+        VoterFolders.format(folder, config, address);
         var calls = new Calls(transport);
-        var seats = new Seats(
-                new SeatFolders(
+        var seats = new LocalVoters(
+                new VoterFolders(
                         folder,
                         folder.resolve("mark"),
                         config,
                         calls,
-                        new PartnerFile(root, address, Era.FIRST),
-                        new GrowthFile(root, address, Era.FIRST),
-                        new MemoFile(null, config, address, Era.FIRST)),
+                        new PartnerFile(root, address, ClusterGeneration.FIRST),
+                        new ReconfigurationMarkerFile(root, address, ClusterGeneration.FIRST),
+                        new RestartMarkerFile(null, config, address, ClusterGeneration.FIRST)),
                 config,
                 address,
                 calls,
@@ -117,7 +117,7 @@ class NeglectedSeatTest {
         return nodes.stream().flatMap(node -> node.leading().stream()).findAny();
     }
 
-    private long loggedAt(Seat seat) {
+    private long loggedAt(VoterId seat) {
         return nodes.getLast().survey(new Request.Survey(seat.id(), null)).join()
                                 instanceof Reply.Surveyed(var report, var _)
                         && report != null

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * What {@link Intake} takes Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
+ * What {@link AppendSerializer} takes Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
  * after an upgrade, a seat may confirm what it then loses. Rethink that class, and not the test.
  */
 @Timeout(60)
@@ -51,7 +51,7 @@ class RatisAssumptionsTest {
         follower.close();
     }
 
-    /** The other tests see only what is known to matter. The races that {@code Intake} closes were found by reading. */
+    /** The other tests see only what is known to matter. The races that {@code AppendSerializer} closes were found by reading. */
     @Test
     void thisIsTheVersionThatWasRead() {
         assertThat(server.getClass()

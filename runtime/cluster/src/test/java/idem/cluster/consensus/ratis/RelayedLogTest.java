@@ -2,16 +2,16 @@ package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Replica;
-import idem.cluster.consensus.Seats;
 import idem.cluster.ledger.Entry;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Era;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -94,9 +94,9 @@ class RelayedLogTest {
         long end = leader.end();
         told.holdAt(end + 1);
         members.get(2).holdAt(end);
-        Seat seat = Seat.create(leader.voter().leadingTerm(), incoming.address, new Random());
+        VoterId seat = VoterId.create(leader.voter().leadingTerm(), incoming.address, new Random());
         incoming.seats.take(seat).join();
-        List<Seat> seats = new ArrayList<>(leader.voter().seating().seats());
+        List<VoterId> seats = new ArrayList<>(leader.voter().seating().seats());
         seats.add(seat);
 
         var _ = leader.voter().reseat(leader.voter().leadingTerm(), seats);
@@ -149,7 +149,7 @@ class RelayedLogTest {
 
     private final class Member {
         final Address address;
-        final Seats seats;
+        final LocalVoters seats;
         private final Transport transport;
         private volatile long heldAt = UNHELD;
 
@@ -157,17 +157,17 @@ class RelayedLogTest {
             this.address = address;
             Path folder = root.resolve("node-" + address.port());
             transport = Transport.listen(config, address, 1, false);
-            SeatFolders.format(folder, config, address);
+            VoterFolders.format(folder, config, address);
             var calls = new Calls(transport);
-            var disk = new SeatFolders(
+            var disk = new VoterFolders(
                     folder,
                     folder.resolve("mark"),
                     config,
                     calls,
-                    new PartnerFile(root, address, Era.FIRST),
-                    new GrowthFile(root, address, Era.FIRST),
-                    new MemoFile(null, config, address, Era.FIRST));
-            seats = new Seats(disk, config, address, calls, transport.loop(), () -> {});
+                    new PartnerFile(root, address, ClusterGeneration.FIRST),
+                    new ReconfigurationMarkerFile(root, address, ClusterGeneration.FIRST),
+                    new RestartMarkerFile(null, config, address, ClusterGeneration.FIRST));
+            seats = new LocalVoters(disk, config, address, calls, transport.loop(), () -> {});
             calls.serve(this::answer);
             seats.start();
         }
@@ -190,7 +190,7 @@ class RelayedLogTest {
         }
 
         void reseatWithout(Member other) {
-            List<Seat> rest = new ArrayList<>(voter().seating().seats());
+            List<VoterId> rest = new ArrayList<>(voter().seating().seats());
             rest.remove(other.voter().seat());
             var _ = voter().reseat(voter().leadingTerm(), rest);
         }

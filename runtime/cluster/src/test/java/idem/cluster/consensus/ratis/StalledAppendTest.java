@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LogPosition;
-import idem.cluster.protocol.SeatReport;
+import idem.cluster.protocol.VoterReport;
 import idem.cluster.time.Tasks;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -67,7 +67,7 @@ class StalledAppendTest {
     @Test
     void aSeatStandsForElectionWithTheLogThatItWillKeep() {
         Leader leader = follower.voter.followed().orElseThrow();
-        CompletableFuture<SeatReport> standing = Tasks.call(
+        CompletableFuture<VoterReport> standing = Tasks.call(
                 () -> {
                     follower.voter.succeed(leader);
                     return follower.voter.report();

@@ -62,7 +62,7 @@ class UncommittedTailTest {
     private static Ledger recover(Ledger tail, Ledger indexed) {
         Ledger recovered = Ledger.EMPTY.apply(new Entry.SkipRuns(1000));
         for (RunListing run : RunListing.byRun(Stream.concat(
-                tail.runs().stream().map(SeatArchive::unlessUncommitted),
+                tail.runs().stream().map(OfflineVoterReader::unlessUncommitted),
                 indexed.runs().stream().map(RunRecord::listing)))) {
             recovered = recovered.apply(new Entry.Restore(run));
         }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.consensus.Fence;
 import idem.cluster.protocol.Calls;
-import idem.cluster.protocol.Seat;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
@@ -65,11 +65,11 @@ class VoteFileTest {
     @Test
     void aSeatThatElectsItselfRecordsItsTermBeforeItLogsAnything() throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
-        List<Seat> seats = Seat.founding(config);
+        List<VoterId> seats = VoterId.founding(config);
         var diskWakes = new CompletableFuture<Void>();
         LoneFollower.stallLogsUntil(diskWakes);
         try (Transport transport = Transport.client(config);
-                var voter = new Voter(
+                var voter = new RatisReplica(
                         seats.getFirst(),
                         folder,
                         seats,
@@ -118,9 +118,9 @@ class VoteFileTest {
     @Test
     void soDoesOneThatStandsByItself() throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
-        List<Seat> seats = Seat.founding(config);
+        List<VoterId> seats = VoterId.founding(config);
         try (Transport transport = Transport.client(config);
-                var voter = new Voter(
+                var voter = new RatisReplica(
                         seats.getFirst(),
                         folder,
                         seats,
@@ -139,7 +139,7 @@ class VoteFileTest {
         }
     }
 
-    private static void awaitStop(Voter voter) throws InterruptedException {
+    private static void awaitStop(RatisReplica voter) throws InterruptedException {
         while (voter.isAlive()) {
             Thread.sleep(20);
         }

@@ -1,0 +1,266 @@
+package idem.cluster.client;
+
+import idem.cluster.membership.Directory;
+import idem.cluster.membership.LeaderSearch;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts requests to whichever node leads, through failovers, until its patience runs out. It is thread-safe. */
+final class LeaderClient {
+    private static final Duration OVERDUE = Duration.ofMillis(300);
+    private static final Reply SILENCE = new Reply.Redirect(null);
+    private static final Duration PAUSE = Duration.ofMillis(25);
+    private static final Duration HINTS_EVERY = Duration.ofSeconds(2);
+    /** How many of the first nodes an error describes. */
+    private static final int MOST_NAMED = 7;
+
+    private final ClusterConfig config;
+    private final Calls calls;
+    private final Duration patience;
+
+    /** The leader's answers wait for the other voters, however far away. One that has failed is noticed sooner. */
+    private final Duration timeout;
+
+    private final Directory directory = new Directory(this::askLater);
+    private final LeaderSearch search;
+    private volatile @Nullable Leader leader;
+    private volatile Consumer<String> onOverdue = why -> {
+        throw new ClusterException(why);
+    };
+    private volatile Consumer<ClusterStatus> onStatus = _ -> {};
+    private volatile List<Address> voters = List.of();
+    private volatile Supplier<List<Address>> hints = List::of;
+    private ClusterGeneration era = ClusterGeneration.FIRST;
+
+    LeaderClient(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
+        this.config = config;
+        this.calls = calls;
+        this.patience = patience;
+        this.timeout = Duration.ofMillis(
+                Math.clamp(patience.toMillis(), Timeouts.ANSWER.toMillis(), Timeouts.SLOW_ANSWER.toMillis()));
+        this.search = new LeaderSearch(config, calls, directory, loop);
+    }
+
+    Directory directory() {
+        return directory;
+    }
+
+    void onStatus(Consumer<ClusterStatus> listener) {
+        onStatus = listener;
+    }
+
+    void alsoAsk(List<Address> nodes) {
+        search.alsoAsk(nodes);
+    }
+
+    ClusterStatus status() {
+        ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
+        learn(status);
+        voters = status.voters();
+        search.votersAre(status.voters());
+        onStatus.accept(status);
+        return status;
+    }
+
+    /** Hears who votes now. If that is news, other nodes may have come and gone too. */
+    void votersAre(List<Address> now) {
+        if (!now.equals(voters)) {
+            search.votersAre(now);
+            status();
+        }
+    }
+
+    void whenLostAsk(Supplier<List<Address>> source) {
+        hints = source;
+    }
+
+    void whenOverdue(Consumer<String> action) {
+        onOverdue = action;
+    }
+
+    /** Gives up by throwing, or returns if the wait is to begin again. */
+    void overdue(String why) {
+        onOverdue.accept(why);
+    }
+
+    <R extends Reply> R ask(Request.ForLeader request, Class<R> expected) {
+        Reply reply = answerTo(request, expected);
+        if (reply instanceof Reply.Refused refused) {
+            throw new ClusterException(refused.why());
+        }
+        return expected.cast(reply);
+    }
+
+    /** Returns the expected reply or a refusal, so it throws only if it is unknown what became of the request. */
+    Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
+        AwakeDeadline deadline = new AwakeDeadline(patience);
+        Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
+        AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);
+        var answer = new CompletableFuture<Reply>();
+        while (true) {
+            Reply reply = attempt(request, held, deadline, expected, answer);
+            if (expected.isInstance(reply)) {
+                search.succeeded();
+                return reply;
+            }
+            if (reply instanceof Reply.Refused) {
+                return reply;
+            }
+            if (reply.equals(SILENCE) && nextHints.hasPassed()) {
+                Optional.of(hints.get()).filter(nodes -> !nodes.isEmpty()).ifPresent(search::alsoAsk);
+                nextHints.restart();
+            }
+            if (deadline.hasPassed() && !(reply.equals(SILENCE) && comesLate(request, answer))) {
+                overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+                deadline.restart();
+            }
+            if (!(reply instanceof Reply.NotYet)) {
+                leader = reply instanceof Reply.Redirect redirect ? redirect.leader() : null;
+            }
+            pause(PAUSE);
+        }
+    }
+
+    /** Sends a request once to the last leader that was known, and waits a moment for it to arrive. */
+    void tell(Request.ForLeader request) {
+        Leader target = leader;
+        if (target != null) {
+            calls.send(target.address(), request, Timeouts.ANSWER)
+                    .exceptionally(_ -> SILENCE)
+                    .join();
+        }
+    }
+
+    static void pause(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("interrupted while waiting for the cluster", e);
+        }
+    }
+
+    private synchronized void learn(ClusterStatus status) {
+        if (!status.era().equals(era) || directory.isAtOddsWith(status.nodes())) {
+            era = status.era();
+            directory.clear();
+        }
+        directory.update(status.nodes(), status.voters());
+    }
+
+    /** @param answer gets the expected reply to any of a request's attempts, also to one that has been given up */
+    private Reply attempt(
+            Request request,
+            Duration held,
+            AwakeDeadline deadline,
+            Class<? extends Reply> expected,
+            CompletableFuture<Reply> answer) {
+        if (answer.isDone()) {
+            return answer.join();
+        }
+        Leader target = leader;
+        if (target == null) {
+            target = search.find().join().orElse(null);
+            leader = target;
+        }
+        if (target == null) {
+            return SILENCE;
+        }
+        CompletableFuture<Reply> sent =
+                calls.send(target.address(), request, held.plus(timeout).plus(patience));
+        var _ = sent.thenApply(reply -> expected.isInstance(reply) && answer.complete(reply));
+        Duration limit = held.plus(timeout).plus(calls.allowance(target.address()));
+        CompletableFuture<Reply> reply =
+                sent.exceptionally(_ -> SILENCE).completeOnTimeout(SILENCE, limit.toNanos(), TimeUnit.NANOSECONDS);
+        // A leader that is paused or cut off has a successor well before the request times out.
+        for (Duration wait = held.plus(OVERDUE); !isDoneWithin(wait, reply); wait = OVERDUE) {
+            if (answer.isDone()) {
+                return answer.join();
+            }
+            deadline.advance();
+            long term = target.term();
+            var _ = search.find()
+                    .thenAccept(found -> found.filter(other -> other.term() > term)
+                            .ifPresent(successor -> reply.complete(new Reply.Redirect(successor))));
+        }
+        return reply.join();
+    }
+
+    /**
+     * A leader that the nodes still name may only be far from the other voters. So it has one more timeout to answer,
+     * and longer if its answers have been coming late.
+     */
+    private boolean comesLate(Request request, CompletableFuture<Reply> answer) {
+        Leader target = leader;
+        AwakeDeadline grace =
+                new AwakeDeadline(target == null ? timeout : timeout.plus(calls.allowance(target.address(), request)));
+        while (!grace.hasPassed() && search.find().join().isPresent()) {
+            if (isDoneWithin(OVERDUE, answer)) {
+                return true;
+            }
+        }
+        return answer.isDone();
+    }
+
+    private static boolean isDoneWithin(Duration time, CompletableFuture<Reply> reply) {
+        return reply.thenApply(_ -> true)
+                .completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    private CompletableFuture<Reply> askLater(Request.ForLeader request) {
+        return CompletableFuture.supplyAsync(() -> ask(request, Reply.Located.class), Thread::startVirtualThread);
+    }
+
+    private String stillNot(Reply.NotYet reply) {
+        return "gave up after " + patience.toSeconds() + " s: " + reply.why() + "; try again later";
+    }
+
+    private String noLeader() {
+        Map<Address, CompletableFuture<Reply>> probes = new LinkedHashMap<>();
+        config.founders().stream()
+                .limit(MOST_NAMED)
+                .forEach(node -> probes.put(node, calls.send(node, new Request.WhyNoLeader(), Timeouts.ANSWER)));
+        String nodes = probes.entrySet().stream()
+                .map(probe -> probe.getValue()
+                        .handle((_, failure) ->
+                                failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
+                        .join())
+                .collect(Collectors.joining(", "));
+        String awaited = probes.values().stream()
+                .map(probe -> probe.exceptionally(_ -> SILENCE).join())
+                .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
+                .findFirst()
+                .orElse("");
+        return "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited
+                + "; most voters must be up and in touch, or all of them at a cluster's first start;"
+                + " only if some are lost for good, see `idem cluster recover`";
+    }
+
+    private static String trouble(Address node, Throwable failure) {
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        String why = Objects.requireNonNullElse(cause.getMessage(), "no answer");
+        return why.startsWith(node + ": ") ? why : node + ": " + why;
+    }
+}

@@ -1,0 +1,39 @@
+package idem.cluster.client;
+
+import idem.cluster.protocol.Reply;
+import idem.engine.run.SavedResult;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Passes on each result of one run once, however often and in whatever order the cluster lists it. */
+final class ResultStream {
+    private final String identity;
+    private final Consumer<SavedResult> onResult;
+    private final Map<String, String> hashesByName = new HashMap<>();
+
+    ResultStream(String identity, Consumer<SavedResult> onResult) {
+        this.identity = identity;
+        this.onResult = onResult;
+    }
+
+    void take(Reply.Watched news) {
+        if (!identity.equals(news.status().identity())) {
+            throw new ClusterException("the cluster has forgotten run " + identity
+                    + ", and has given its number to another; see `idem cluster recover`");
+        }
+        for (SavedResult result : news.results()) {
+            if (news.status().unconfirmed().contains(result.name())) {
+                continue;
+            }
+            String before =
+                    hashesByName.putIfAbsent(result.name(), result.blob().sha256());
+            if (before == null) {
+                onResult.accept(result);
+            } else if (!before.equals(result.blob().sha256())) {
+                throw new ClusterException("run " + identity + " has saved " + result.name()
+                        + " again with other bytes; the program or a machine is not deterministic");
+            }
+        }
+    }
+}

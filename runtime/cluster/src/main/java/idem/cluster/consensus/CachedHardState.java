@@ -1,0 +1,23 @@
+package idem.cluster.consensus;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * What a node's seats have promised, kept in its machine's memory, where no restore of a disk takes it back. With it a quick
+ * restart is no worse than a pause. It must lapse, since a group whose nodes stay down may be recovered without them.
+ *
+ * @param floors for each seat, by its id, one that covers all that it has promised
+ * @param draw that of the disk's mark, which tells the history that the floors are of
+ * @param renewedNs see {@link VoterDisk#uptimeNs}
+ */
+public record CachedHardState(Map<String, Fence.Floor> floors, long draw, long renewedNs) {
+    /** How soon after its last renewal the next process must start. Every recovery takes longer than this. */
+    public static final Duration LENGTH = Duration.ofSeconds(15);
+
+    public static final CachedHardState NONE = new CachedHardState(Map.of(), 0, 0);
+
+    boolean holdsAt(long nowNs) {
+        return nowNs - renewedNs >= 0 && nowNs - renewedNs < LENGTH.toNanos();
+    }
+}

@@ -1,0 +1,249 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NodeReport;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
+import idem.cluster.transport.Address;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes of a leaderless group have said about their disks, and whether that is enough to reopen a closed seat.
+ *
+ * <p>A majority of the seats hold each committed entry. If every seat's node answers, and fewer than that have a stale disk,
+ * then one of the answers shows the entry. If the seats that held it have since left the group, a mark shows that instead.
+ */
+final class HandshakeReplies {
+    private static final VoterReport NOTHING =
+            new VoterReport(0, LogPosition.EMPTY, new VoterConfiguration(List.of(), List.of()), false);
+
+    private final Address self;
+    private final @Nullable Address partner;
+    private final Map<Address, NodeReport> answers = new LinkedHashMap<>();
+    /** A seat that answers from another address than its own may be a copy, and so is not that seat. */
+    private final Map<VoterId, NodeReport.Held> reports = new LinkedHashMap<>();
+
+    private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
+    private final Map<Address, LogPosition> claims = new LinkedHashMap<>();
+
+    /** @param partner see {@link VoterDisk#partner} */
+    HandshakeReplies(Address self, NodeReport own, @Nullable Address partner) {
+        this.self = self;
+        this.partner = partner;
+        add(self, own);
+    }
+
+    /** A disk of another history, or of one that a recovery has given up, counts as an empty one, however advanced its log may look. */
+    void add(Address node, NodeReport answer) {
+        answers.put(node, answer);
+        reports.clear();
+        answers.forEach((at, report) -> {
+            boolean foreign = isSuperseded(at) || hasParted(at);
+            marks.put(at, foreign ? LogPosition.EMPTY : report.committed());
+            if (!foreign) {
+                report.seats().forEach(held -> reports.put(new VoterId(held.id(), at), held));
+            }
+        });
+    }
+
+    /** Takes the mark that a node has shown unasked. That is no answer, and counts only against a floor, and only in place of one. */
+    void claim(Address node, LogPosition committed) {
+        claims.put(node, committed);
+    }
+
+    /** Lists the seats that count, which are those named by the most advanced log so far. */
+    List<VoterId> electorate() {
+        return mostAdvanced().seating().all();
+    }
+
+    /** Returns a floor if the answers suffice. */
+    Optional<Fence.Floor> floor() {
+        VoterConfiguration seating = mostAdvanced().seating();
+        if (isContradicted()
+                || !covers(whereFound(seating.seats()))
+                || (seating.isChanging() && !covers(seating.outgoing()))) {
+            return Optional.empty();
+        }
+        long term = reports.values().stream()
+                .mapToLong(held -> held.report().term())
+                .max()
+                .orElseThrow();
+        return Optional.of(new Fence.Floor(term, floorLog()));
+    }
+
+    /** Says whether there is a sign that the group has gone on without the logs that have been shown. */
+    boolean isContradicted() {
+        return awaitsPartner() || isSuperseded(self) || !ahead().isEmpty();
+    }
+
+    /** Lists the seats that a log is to be sent to, if it is the most advanced and its holder can't be elected for it. */
+    Map<VoterId, LogPosition> behind(VoterId holder) {
+        VoterReport best = mostAdvanced();
+        List<VoterId> seats = best.seating().seats();
+        Map<VoterId, LogPosition> behind = new LinkedHashMap<>();
+        if (isMostAdvanced(holder)
+                && !(seats.contains(holder) && best.seating().established().contains(holder))) {
+            reports.forEach((seat, held) -> {
+                if (seats.contains(seat) && held.report().log().isBefore(best.log())) {
+                    behind.put(seat, held.report().log());
+                }
+            });
+        }
+        return behind;
+    }
+
+    boolean isMostAdvanced(VoterId seat) {
+        NodeReport.Held held = reports.get(seat);
+        return held != null && held.report().log().equals(mostAdvanced().log());
+    }
+
+    /**
+     * Finds one seat of a pair at a new address, if the old one is silent. Every entry is on both seats, so
+     * even a copy may speak for it: if that is old, it is the one stale disk that a pair bears.
+     */
+    Optional<VoterId> movedFellow() {
+        VoterConfiguration seating = mostAdvanced().seating();
+        List<VoterId> silent = seating.seats().stream()
+                .filter(seat -> !marks.containsKey(seat.address()))
+                .toList();
+        if (seating.isChanging() || seating.seats().size() != 2 || silent.size() != 1) {
+            return Optional.empty();
+        }
+        return reports.keySet().stream()
+                .filter(seat -> seat.id().equals(silent.getFirst().id()))
+                .filter(seat -> seating.seats().stream()
+                        .noneMatch(named -> named.address().equals(seat.address())))
+                .findFirst();
+    }
+
+    boolean showsHistory() {
+        return !mostAdvanced().log().equals(LogPosition.EMPTY);
+    }
+
+    /** Says whether all that has been heard fits a group whose founders are still being started. */
+    boolean isOfNewGroup() {
+        return !showsHistory()
+                && ahead().isEmpty()
+                && electorate().stream()
+                        .allMatch(seat -> reports.containsKey(seat) || !marks.containsKey(seat.address()));
+    }
+
+    List<Address> answered() {
+        return List.copyOf(marks.keySet());
+    }
+
+    /** Lists the nodes whose answers count, and are missing. */
+    List<Address> silent() {
+        return Stream.concat(
+                        electorate().stream().map(VoterId::address),
+                        Stream.ofNullable(awaitsPartner() ? partner : null))
+                .filter(node -> !marks.containsKey(node))
+                .distinct()
+                .toList();
+    }
+
+    /** Lists the nodes that know of a committed entry which no voter has shown. */
+    List<Address> ahead() {
+        LogPosition floor = floorLog();
+        Map<Address, LogPosition> known = new LinkedHashMap<>(claims);
+        known.putAll(marks);
+        return known.entrySet().stream()
+                .filter(mark -> floor.isBefore(mark.getValue()))
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparing(Address::toString))
+                .toList();
+    }
+
+    /** Returns the answers of the other disks that counted as empty, which a leader must compare with its ledger. */
+    Map<Address, NodeReport> foreignDisks() {
+        Map<Address, NodeReport> foreign = new LinkedHashMap<>();
+        answers.forEach((node, report) -> {
+            if (!node.equals(self) && (isSuperseded(node) || hasParted(node))) {
+                foreign.put(node, report);
+            }
+        });
+        return foreign;
+    }
+
+    private boolean isSuperseded(Address node) {
+        return answers.values().stream().anyMatch(Objects.requireNonNull(answers.get(node))::isSupersededBy);
+    }
+
+    private boolean hasParted(Address node) {
+        return !node.equals(self)
+                && Objects.requireNonNull(answers.get(node)).hasPartedFrom(Objects.requireNonNull(answers.get(self)));
+    }
+
+    private List<VoterId> whereFound(List<VoterId> seats) {
+        Optional<VoterId> moved = movedFellow();
+        return seats.stream()
+                .map(seat -> moved.filter(found -> found.id().equals(seat.id())).orElse(seat))
+                .toList();
+    }
+
+    /** A disk from when its node voted alone can't tell whether the group has grown since. */
+    private boolean awaitsPartner() {
+        List<VoterId> seats = mostAdvanced().seating().seats();
+        return partner != null
+                && !marks.containsKey(partner)
+                && seats.size() == 1
+                && seats.getFirst().address().equals(self);
+    }
+
+    /**
+     * An incoming seat counts, since the leader may have ended the change and committed with it alone. One that is only being
+     * filled does not.
+     */
+    private LogPosition floorLog() {
+        List<VoterId> voters = whereFound(electorate());
+        return reports.entrySet().stream()
+                .filter(seat ->
+                        voters.contains(seat.getKey()) || seat.getValue().elected())
+                .map(seat -> seat.getValue().report().log())
+                .reduce(LogPosition.EMPTY, LogPosition::max);
+    }
+
+    private boolean covers(List<VoterId> seats) {
+        List<NodeReport.Held> heard =
+                seats.stream().map(reports::get).filter(Objects::nonNull).toList();
+        if (!showsHistory()) {
+            // A history begins only if every founder says that it has none.
+            return !seats.isEmpty()
+                    && heard.stream().filter(held -> !held.remade()).count() == seats.size();
+        }
+        long current = heard.stream().filter(held -> held.report().current()).count();
+        long witnesses = heard.stream().filter(HandshakeReplies::isWitness).count();
+        int minority = (seats.size() - 1) / 2;
+        boolean nobodyLeftToAsk = seats.stream().allMatch(seat -> marks.containsKey(seat.address()));
+        // Half of an even group is in every majority. As many seats of an odd one elect a leader without help.
+        return (nobodyLeftToAsk && witnesses > minority) || (current > minority && seats.size() % 2 == 0);
+    }
+
+    /**
+     * A seat that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
+     * disk that was formatted again, until it has taken part in a term.
+     */
+    private static boolean isWitness(NodeReport.Held held) {
+        VoterReport report = held.report();
+        return report.current()
+                || !report.log().equals(LogPosition.EMPTY)
+                || report.term() > 0
+                || (VoterId.termOf(held.id()) > 0 && !held.remade());
+    }
+
+    private VoterReport mostAdvanced() {
+        return reports.values().stream()
+                .map(NodeReport.Held::report)
+                .filter(report -> !report.seating().all().isEmpty())
+                .max(Comparator.comparing(VoterReport::log))
+                .orElse(NOTHING);
+    }
+}

@@ -1,0 +1,66 @@
+package idem.cluster.consensus;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a node's {@link CachedHardState} up to date. It is thread-safe. */
+final class HardStateCache {
+    private final VoterDisk disk;
+    private final WatermarkStore mark;
+    /** An earlier process's floors. Each gives way to this one's first, which covers the earlier promises too. */
+    private final Map<String, Fence.Floor> inherited = new TreeMap<>();
+
+    private final Map<String, Fence.Floor> own = new TreeMap<>();
+    private @Nullable CachedHardState written;
+
+    HardStateCache(VoterDisk disk, WatermarkStore mark) {
+        this.disk = disk;
+        this.mark = mark;
+        CachedHardState found = disk.lease();
+        // Terms and positions say nothing of a disk that has come back from another history.
+        boolean sameHistory = mark.synced().draw() == found.draw()
+                || (found.draw() != 0 && mark.drawsUpTo(mark.synced()).contains(found.draw()));
+        if (sameHistory && found.holdsAt(disk.uptimeNs())) {
+            inherited.putAll(found.floors());
+            inherited.keySet().retainAll(disk.found());
+        }
+        mark.afterSync(this::nameFirstLeader);
+    }
+
+    synchronized Optional<Fence.Floor> floorOf(String seat) {
+        return Optional.ofNullable(own.getOrDefault(seat, inherited.get(seat)));
+    }
+
+    /** Renews the lease, even if the seat had promised as much before. */
+    synchronized void promised(String seat, Fence.Floor floor) throws IOException {
+        own.merge(seat, floor, Fence.Floor::max);
+        Map<String, Fence.Floor> floors = new TreeMap<>(inherited);
+        floors.putAll(own);
+        keep(new CachedHardState(floors, mark.synced().draw(), disk.uptimeNs()));
+    }
+
+    synchronized void forget(String seat) {
+        inherited.remove(seat);
+        own.remove(seat);
+    }
+
+    /** A lease from before the disk's first mark would not count for the disk as it now is. This does not renew it. */
+    private synchronized void nameFirstLeader() {
+        long draw = mark.synced().draw();
+        if (written != null && written.draw() == 0 && draw != 0) {
+            try {
+                keep(new CachedHardState(written.floors(), draw, written.renewedNs()));
+            } catch (IOException _) {
+                // The next promise names the leader too, or fails.
+            }
+        }
+    }
+
+    private void keep(CachedHardState lease) throws IOException {
+        disk.keepLease(lease);
+        written = lease;
+    }
+}

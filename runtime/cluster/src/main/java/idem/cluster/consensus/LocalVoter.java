@@ -1,0 +1,296 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.NodeReport;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
+import idem.cluster.time.Loop;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.DistinctLog;
+import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seat on disk, and its server while it has one. What changes it blocks on the disk. */
+final class LocalVoter {
+    /** A seat that failed to load may only have been short of memory or space, so it is tried again. */
+    private static final Duration RELOAD_GAP = Duration.ofSeconds(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(LocalVoter.class);
+
+    private final VoterId seat;
+    private final VoterDisk disk;
+    private final HardStateCache lease;
+    private final ClusterConfig config;
+    private final Loop loop;
+    private final Calls calls;
+    private final Runnable onChange;
+    private final DistinctLog log = new DistinctLog();
+
+    private volatile @Nullable Replica voter;
+    /** What the disk holds of a seat that is given no server yet, since Ratis would elect it whatever its fence says. */
+    private volatile @Nullable VoterReport dormant;
+
+    private volatile Fence fence;
+    private volatile boolean remade;
+    private volatile boolean unreadable;
+    private volatile boolean lockedOut;
+    private volatile boolean retired;
+    private @Nullable HardState promised;
+    private @Nullable ElectionTimeouts timing;
+    private CompletableFuture<?> introduced = CompletableFuture.completedFuture(null);
+    private long failedAtNs;
+    private boolean closed;
+
+    LocalVoter(
+            VoterId seat,
+            VoterDisk disk,
+            HardStateCache lease,
+            ClusterConfig config,
+            Calls calls,
+            Loop loop,
+            Runnable onChange) {
+        this.seat = seat;
+        this.disk = disk;
+        this.lease = lease;
+        this.config = config;
+        this.loop = loop;
+        this.calls = calls;
+        this.onChange = onChange;
+        fence = newFence(null);
+    }
+
+    String id() {
+        return seat.id();
+    }
+
+    Optional<Replica> voter() {
+        return Optional.ofNullable(voter);
+    }
+
+    boolean isUnreadable() {
+        return unreadable;
+    }
+
+    /** Says whether a server that failed half way through starting or stopping has kept the folder's lock. */
+    boolean isLockedOut() {
+        return lockedOut;
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    /** Returns the fence of the seat's present life, which ends when its server stops. */
+    Fence fence() {
+        return fence;
+    }
+
+    /** Says whether the seat has been loaded, and may have forgotten something. */
+    boolean needsFloor() {
+        return dormant != null
+                || voter().filter(open -> !open.report().current()).isPresent();
+    }
+
+    /** Returns nothing if the seat counts as lost, and fails if it is too early to say. */
+    Optional<NodeReport.Held> report() throws IOException {
+        VoterReport found = dormant;
+        if (found != null) {
+            return Optional.of(new NodeReport.Held(id(), found, false, remade));
+        }
+        Replica open = voter;
+        if (open != null) {
+            // The draws are read last, so that they cover the log that is reported.
+            var held = new NodeReport.Held(id(), open.report(), open.isElected(), remade, open.draws());
+            if (open.diskFailure().isEmpty()) {
+                return Optional.of(held);
+            }
+        } else if (unreadable) {
+            return Optional.empty();
+        }
+        throw new IOException("seat " + id() + " is not open yet");
+    }
+
+    void retire() {
+        retired = true;
+    }
+
+    /** Starts a seat that has never promised anything, and so needs no fence. Only a new group's has {@code first} seats. */
+    synchronized void openNew(List<VoterId> first) throws IOException {
+        if (closed) {
+            throw new IOException("the node is stopping");
+        }
+        fence = newFence(Fence.NONE);
+        try {
+            voter = disk.create(seat, first, fence, onChange);
+        } finally {
+            fence = voter == null ? newFence(null) : fence;
+        }
+    }
+
+    /** Loads the seat if need be. */
+    void reopen() {
+        load();
+        voter().filter(open -> open.report().current()).ifPresent(this::makeKnown);
+    }
+
+    /** Takes the floor from a survey that began when the seat had the fence {@code surveyed}. */
+    synchronized void lower(Fence surveyed, Fence.Floor floor, List<VoterId> electorate) {
+        VoterReport own = voter().map(Replica::report).orElse(dormant);
+        if (own == null || !fence.equals(surveyed) || isAwayFrom(own.seating().all()) || isAwayFrom(electorate)) {
+            return;
+        }
+        // Nobody else can have led a group of one, so it has no term to sit out.
+        boolean alone = own.seating().all().equals(List.of(seat)) && !own.log().isBefore(floor.log());
+        fence.lowerTo(alone ? Fence.NONE : floor);
+        load();
+    }
+
+    /** Takes the floor that an earlier process left, if any. A seat that is elected unasked commits without raising that. */
+    synchronized void recall(Fence surveyed, List<VoterId> electorate) {
+        if (voter != null) {
+            lease.floorOf(id()).ifPresent(floor -> lower(surveyed, floor, electorate));
+        }
+    }
+
+    /** Says whether the seat can never vote as it is: it can't be read, or voted alone and has proved to be behind. */
+    boolean isLost(Fence.Floor floor) {
+        VoterReport found = dormant;
+        return found != null ? found.log().isBefore(floor.log()) : unreadable && !lockedOut;
+    }
+
+    /** Makes a lost seat again, empty and behind a floor. An empty disk is only the oldest of copies. */
+    synchronized void remake(Fence.Floor floor) throws IOException {
+        if (voter == null && !closed && !retired) {
+            disk.remake(id());
+            LOG.info(
+                    "{}: seat {} was lost, and is made again so that the others can elect a leader",
+                    seat.address(),
+                    id());
+            promised = null;
+            dormant = null;
+            unreadable = false;
+            fence = newFence(null);
+            fence.lowerTo(floor);
+            load();
+        }
+    }
+
+    /** A server that has stopped may have more in memory than on its disk, so it is loaded again before it is of use. */
+    synchronized void closeIfStopped() {
+        if (voter().filter(open -> !open.isAlive()).isPresent()) {
+            voter().flatMap(Replica::diskFailure)
+                    .ifPresent(cause -> log.report(seat.address() + ": seat " + id()
+                            + " closes, since its disk can't be written; check that it has space: " + cause));
+            stop();
+        }
+    }
+
+    /** Ratis reads its timeouts once. The new server takes over the old one's fence, as after any stop in this process. */
+    synchronized void restartIfMistimed() {
+        Replica open = voter;
+        if (open == null) {
+            return;
+        }
+        if (timing == null) {
+            timing = new ElectionTimeouts(open.allowance(), loop.nanoTime());
+        }
+        if (timing.isWrong(calls.allowance(), loop.nanoTime()) && !open.hasLeader()) {
+            LOG.info("{}: seat {} starts again, with timeouts that suit the network's delay", seat.address(), id());
+            stop();
+            load();
+        }
+    }
+
+    synchronized void close() {
+        closed = true;
+        stop();
+    }
+
+    /** A seat that is current has nothing to ask, but one with an empty log may be waiting to hear whom to survey. */
+    private void makeKnown(Replica current) {
+        if (introduced.isDone() && current.leadingTerm() < 0) {
+            introduced = Quorum.wouldElect(current, calls);
+        }
+    }
+
+    /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
+    private boolean isAwayFrom(List<VoterId> seats) {
+        return seats.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(seat));
+    }
+
+    private Fence newFence(Fence.@Nullable Floor floor) {
+        return new Fence(floor, loop::nanoTime, covering -> lease.promised(id(), covering));
+    }
+
+    private synchronized void load() {
+        if (voter == null && !closed && (!unreadable || loop.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
+            try {
+                VoterReport found = dormant != null ? dormant : read();
+                if (found.seating().electsUnasked(id()) && !fence.admitsLog(found.log())) {
+                    dormant = found;
+                } else {
+                    voter = disk.open(seat, foundingSeats(), fence, onChange);
+                    dormant = null;
+                }
+                unreadable = false;
+            } catch (IOException | RuntimeException e) {
+                if (!unreadable) {
+                    LOG.warn(
+                            "{}: seat {} counts as lost until it can be opened: {}",
+                            seat.address(),
+                            id(),
+                            e.toString());
+                }
+                unreadable = true;
+                dormant = null;
+                lockedOut = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(OverlappingFileLockException.class::isInstance);
+                failedAtNs = loop.nanoTime();
+            }
+        }
+    }
+
+    private VoterReport read() throws IOException {
+        remade = disk.isRemade(id());
+        VoterReport found = disk.read(seat, foundingSeats());
+        if (promised != null) {
+            if (!promised.areKeptBy(found)) {
+                throw new IOException("its disk has lost what it had synced");
+            }
+            fence.inherit(promised.fence());
+        }
+        return found;
+    }
+
+    /** Once the log has been trimmed or lost, the first configuration must not stand in for a later one that was lost. */
+    private List<VoterId> foundingSeats() {
+        List<VoterId> founders = VoterId.founding(config);
+        return founders.contains(seat) && !remade && !disk.isTrimmed(id()) ? founders : List.of();
+    }
+
+    private void stop() {
+        Replica open = voter;
+        voter = null;
+        dormant = null;
+        timing = null;
+        if (open != null) {
+            fence = newFence(null);
+            promised = null;
+            try {
+                open.close();
+                promised = open.promises();
+            } catch (IOException e) {
+                LOG.warn("{}: seat {} did not close cleanly", seat.address(), id(), e);
+            }
+        }
+    }
+}

@@ -1,0 +1,430 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NodeReport;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.DistinctLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The seats on one node's disk: usually none, often one, and two while a new one replaces the one that a restart closed.
+ * A seat's folder is deleted only when a leader says that the group has let it go, and once the disk's mark says so too.
+ */
+public final class LocalVoters implements AutoCloseable {
+    /** How long a node looks for a leader before it concludes that its closed seats are needed. */
+    private static final Duration LEADERLESS = Duration.ofSeconds(1);
+
+    /** How long it goes without a leader before it makes a lost seat again, or says what it is waiting for. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    /** The gap between the surveys of a node that has no closed seat. */
+    private static final Duration SLOW_ROUND = Duration.ofMillis(500);
+
+    private static final Duration ROUND = Duration.ofMillis(40);
+    /** The gap between voters' bids to succeed a dead leader, which keeps them from splitting the vote. */
+    private static final Duration TURN = Duration.ofMillis(100);
+
+    private static final Logger LOG = LoggerFactory.getLogger(LocalVoters.class);
+
+    private final VoterDisk disk;
+    private final Address address;
+    private final ClusterConfig config;
+    private final Loop loop;
+    private final Calls calls;
+    private final Runnable onChange;
+    private final Map<String, LocalVoter> held = new ConcurrentHashMap<>();
+    private final Map<Address, NodeReport> foreignDisks =
+            new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
+    private final List<Address> firstVoters;
+    private final HardStateCache lease;
+    private final WatermarkStore mark;
+    private final RecoveryHandshake handshake;
+    private final NoLeaderReporter noLeaderReporter;
+    private final ElectionUnblocker unblocker;
+    private final PairLink pairLink;
+    private final DistinctLog log = new DistinctLog();
+    private final AtomicBoolean surveying = new AtomicBoolean();
+
+    private volatile long ledAtNs;
+    private volatile boolean everLed;
+    private volatile boolean closed;
+
+    /** @param onChange called, on any thread, when a ledger changes or a seat comes to lead */
+    public LocalVoters(
+            VoterDisk disk, ClusterConfig config, Address address, Calls calls, Loop loop, Runnable onChange) {
+        this.disk = disk;
+        this.address = address;
+        this.config = config;
+        this.calls = calls;
+        this.loop = loop;
+        this.onChange = onChange;
+        firstVoters = VoterId.founding(config).stream().map(VoterId::address).toList();
+        mark = new WatermarkStore(disk, loop);
+        lease = new HardStateCache(disk, mark);
+        handshake = new RecoveryHandshake(address, calls, loop);
+        noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
+        unblocker = new ElectionUnblocker(calls, loop, disk.io());
+        pairLink = new PairLink(address, firstVoters, calls, loop);
+        ledAtNs = loop.nanoTime();
+        disk.found().forEach(id -> held.put(id, heldSeat(id)));
+    }
+
+    public void start() {
+        held.values()
+                .forEach(seat ->
+                        disk.io().execute(() -> tend(seat, disk.isBlank(seat.id()), new CheckQuorum(calls, loop))));
+    }
+
+    public List<String> held() {
+        return List.copyOf(held.keySet());
+    }
+
+    /** Lists the other nodes that the seats name, as far as those have been loaded. */
+    public List<Address> fellows() {
+        return voters().flatMap(voter -> voter.seating().all().stream())
+                .map(VoterId::address)
+                .filter(node -> !node.equals(address))
+                .distinct()
+                .toList();
+    }
+
+    public WatermarkStore mark() {
+        return mark;
+    }
+
+    /** Returns the answers of the disks of other histories that surveys have met since there was last a leader. */
+    public Map<Address, NodeReport> foreignDisks() {
+        return new LinkedHashMap<>(foreignDisks);
+    }
+
+    /** Says why the group has no leader, if this node's surveys have shown that. */
+    public Optional<String> stalemate() {
+        return noLeaderReporter.explanation();
+    }
+
+    /** Returns the most that the timeouts of this node's seats allow for a delay, or for a starved machine. */
+    public Duration allowance() {
+        return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+    }
+
+    /** Lists the seats that would follow the leader of {@code term}. */
+    public List<String> serving(long term) {
+        return voters().filter(voter -> voter.fence().admitsLeader(term))
+                .map(voter -> voter.seat().id())
+                .toList();
+    }
+
+    public Optional<Replica> leading() {
+        return voters().filter(voter -> voter.leadingTerm() >= 0).findAny();
+    }
+
+    /** Says which seat can't be opened until this process has ended. */
+    public Optional<String> lostLock() {
+        return held.values().stream()
+                .filter(LocalVoter::isLockedOut)
+                .map(seat -> "a server that failed has kept the lock of seat " + seat.id())
+                .findAny();
+    }
+
+    /** Takes note that a leader is at work, and that it no longer needs some of this node's seats. */
+    public void heardFromLeader(List<String> retired, CommitWatermark committed) {
+        mark.raise(committed);
+        noLeaderReporter.end();
+        foreignDisks.clear();
+        ledAtNs = loop.nanoTime();
+        everLed = true;
+        retired.stream().map(held::get).filter(Objects::nonNull).forEach(LocalVoter::retire);
+    }
+
+    /** Takes note of the mark of a node that is looking for the leader, and may be too newly started to answer a survey. */
+    public void heardOf(Address seated, LogPosition committed) {
+        handshake.heardOf(seated, committed);
+    }
+
+    /** Takes note that a node has failed. If it led, the voters stand for election in turn. */
+    public void died(Address peer) {
+        voters().forEach(voter -> voter.followed()
+                .filter(leader -> leader.address().equals(peer))
+                .ifPresent(leader -> succeed(voter, leader)));
+    }
+
+    public CompletableFuture<Reply> deliver(Request.Raft call) {
+        return later(() -> {
+            // Raft would compare only the logs' lengths, which says nothing once they are of two histories.
+            if (CommitWatermark.isLacking(mark.get().draw(), call.draws())) {
+                throw new IOException("the candidate lacks entries that " + address + " knows to be committed");
+            }
+            Replica voter = Optional.ofNullable(held.get(call.seat()))
+                    .flatMap(LocalVoter::voter)
+                    .orElseThrow(() -> new IOException("seat " + call.seat() + " is not open at " + address));
+            return new Reply.Raft(voter.deliver(call));
+        });
+    }
+
+    public CompletableFuture<Reply> survey(Request.Survey survey) {
+        String id = survey.seat();
+        Optional.ofNullable(survey.asker()).map(VoterId::address).ifPresent(this::askedBy);
+        return later(() -> {
+            LocalVoter seat = held.get(id);
+            if (seat == null || seat.isUnreadable()) {
+                return new Reply.Surveyed(null, mark.get());
+            }
+            return new Reply.Surveyed(
+                    seat.voter()
+                            .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
+                            .report(),
+                    mark.get());
+        });
+    }
+
+    public CompletableFuture<Reply> survey(Request.SurveyNode survey) {
+        if (!survey.node().equals(address)) {
+            return handshake.passOn(survey);
+        }
+        askedBy(survey.asker());
+        return later(() -> new Reply.NodeSurveyed(report()));
+    }
+
+    public CompletableFuture<Reply> take(VoterId offered) {
+        return open(offered, List.of());
+    }
+
+    /** Begins a group of one. Only one node is ever asked to in an era, but it may be asked again. */
+    public CompletableFuture<Reply> foundAlone() {
+        VoterId only = VoterId.firstOfEra(address);
+        return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        disk.close();
+        held.values().forEach(LocalVoter::close);
+    }
+
+    private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first) {
+        return later(() -> {
+            LocalVoter seat = heldSeat(fresh.id());
+            if (held.putIfAbsent(fresh.id(), seat) == null) {
+                try {
+                    seat.openNew(first);
+                } finally {
+                    tend(seat, false, new CheckQuorum(calls, loop));
+                }
+            }
+            return new Reply.Done();
+        });
+    }
+
+    /** Looks after one seat, a round at a time, for as long as the node has it. */
+    private void tend(LocalVoter seat, boolean founding, CheckQuorum checkQuorum) {
+        if (closed) {
+            return;
+        }
+        if (seat.isRetired()) {
+            var _ = later(() -> forget(seat)).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    loop.after(SLOW_ROUND, () -> tend(seat, founding, checkQuorum));
+                }
+            });
+            return;
+        }
+        long dueNs = loop.nanoTime() + ROUND.toNanos();
+        var _ = loop.pause(ROUND)
+                .thenRun(() -> calls.woke(Duration.ofNanos(loop.nanoTime() - dueNs)))
+                .thenComposeAsync(_ -> review(seat, checkQuorum), disk.io())
+                .thenRunAsync(() -> reopenIfNeeded(seat, founding), disk.io())
+                .whenComplete((_, failure) -> {
+                    if (failure != null && !closed) {
+                        LOG.warn("{}: could not look after seat {}, and will try again", address, seat.id(), failure);
+                    }
+                    tend(seat, founding, checkQuorum);
+                });
+    }
+
+    private CompletableFuture<?> review(LocalVoter seat, CheckQuorum checkQuorum) {
+        seat.closeIfStopped();
+        seat.voter().ifPresent(this::noteGrowth);
+        seat.restartIfMistimed();
+        return seat.voter()
+                .<CompletableFuture<?>>map(checkQuorum::renewOrResign)
+                .orElse(CompletableFuture.completedFuture(null));
+    }
+
+    private void noteGrowth(Replica voter) {
+        List<Address> voters = voter.committedSeating().stream()
+                .flatMap(seating -> seating.seats().stream().map(VoterId::address))
+                .toList();
+        try {
+            // A seat that is being filled passes through the voters of the past.
+            if (voters.contains(address) && voter.seating().seats().contains(voter.seat())) {
+                mark.noteVoters(firstVoters, voters, voter.applied());
+            }
+        } catch (IOException e) {
+            log.report(address
+                    + ": could not note the new voters in the cluster's folder, so old disks are a greater risk: " + e);
+        }
+    }
+
+    private void reopenIfNeeded(LocalVoter seat, boolean founding) {
+        if ((founding && !everLed) || isLeaderlessFor(LEADERLESS)) {
+            seat.reopen();
+            surveyIfNeeded(seat.needsFloor());
+        }
+        reviewPairLink();
+        disk.keepRoom();
+    }
+
+    private void reviewPairLink() {
+        pairLink.review(voters().map(Replica::seating).toList(), isLeaderlessFor(PATIENCE));
+    }
+
+    private boolean isLeaderlessFor(Duration time) {
+        return loop.nanoTime() - ledAtNs > time.toNanos();
+    }
+
+    /** A node that has lost its seat learns that it had one only from those who ask. */
+    private void askedBy(Address node) {
+        handshake.askedBy(node);
+        surveyIfNeeded(false);
+    }
+
+    /** Begins a survey unless one is under way. One that no closed seat is waiting for is followed by a rest. */
+    private void surveyIfNeeded(boolean forClosedSeat) {
+        if ((forClosedSeat || isLeaderlessFor(PATIENCE)) && !closed && surveying.compareAndSet(false, true)) {
+            Map<LocalVoter, Fence> fences = new LinkedHashMap<>();
+            held.values().forEach(seat -> fences.put(seat, seat.fence()));
+            var _ = Tasks.call(this::report, disk.io())
+                    .thenCompose(own -> handshake.survey(own, disk.partner().orElse(null), isLeaderlessFor(PATIENCE)))
+                    .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
+                    .whenComplete((_, _) ->
+                            loop.after(forClosedSeat ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
+        }
+    }
+
+    /** The mark is read last, since it is raised before a seat is retired. */
+    private NodeReport report() throws IOException {
+        List<NodeReport.Held> seats = new ArrayList<>();
+        for (LocalVoter seat : held.values()) {
+            if (!seat.isRetired()) {
+                seat.report().ifPresent(seats::add);
+            }
+        }
+        CommitWatermark now = mark.get();
+        return new NodeReport(seats, now, mark.position(), mark.drawsUpTo(now));
+    }
+
+    private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
+        foreignDisks.putAll(survey.foreignDisks());
+        Optional<Fence.Floor> found = survey.floor();
+        found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
+        boolean overdue = isLeaderlessFor(PATIENCE);
+        if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
+        }
+        if (!held.isEmpty()) {
+            noLeaderReporter.review(survey, overdue);
+        }
+        if (found.isPresent() && overdue && survey.showsHistory()) {
+            survey.electorate().stream()
+                    .filter(seat -> seat.address().equals(address))
+                    .forEach(seat -> remakeIfLost(seat.id(), found.get(), fences.keySet()));
+        }
+        return CompletableFuture.allOf(voters().filter(_ -> overdue)
+                .map(voter -> unblocker.resolve(voter, survey))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** A seat that was made or retired during the survey is not one that the survey counted as lost. */
+    private void remakeIfLost(String id, Fence.Floor floor, Set<LocalVoter> surveyed) {
+        LocalVoter seat =
+                surveyed.stream().filter(old -> old.id().equals(id)).findAny().orElse(null);
+        if (floor.log().isBefore(mark.position())) {
+            return;
+        }
+        if (seat == null) {
+            LocalVoter fresh = heldSeat(id);
+            if (held.putIfAbsent(id, fresh) == null) {
+                remake(fresh, floor);
+                tend(fresh, false, new CheckQuorum(calls, loop));
+            }
+        } else if (seat.isLost(floor)) {
+            remake(seat, floor);
+        }
+    }
+
+    private void remake(LocalVoter seat, Fence.Floor floor) {
+        try {
+            seat.remake(floor);
+        } catch (IOException e) {
+            log.report(address + ": seat " + seat.id() + " is lost, and can't be made again; check the disk: " + e);
+        }
+    }
+
+    private Reply forget(LocalVoter retired) throws IOException {
+        retired.close();
+        var _ = mark.sync();
+        disk.delete(retired.id());
+        lease.forget(retired.id());
+        held.remove(retired.id());
+        reviewPairLink();
+        if (held.isEmpty()) {
+            disk.giveUpRoom();
+        }
+        return new Reply.Done();
+    }
+
+    /** A bid that failed would begin a term without a leader, and leave the next to Raft's own timeouts. */
+    private void succeed(Replica voter, Leader failed) {
+        int turn = voter.seating().seats().stream()
+                .filter(seat -> !seat.address().equals(failed.address()))
+                .toList()
+                .indexOf(voter.seat());
+        if (turn >= 0) {
+            var _ = loop.pause(TURN.multipliedBy(turn))
+                    .thenComposeAsync(_ -> Quorum.wouldElect(voter, calls), disk.io())
+                    .thenCompose(_ -> later(() -> {
+                        voter.succeed(failed);
+                        return new Reply.Done();
+                    }));
+        }
+    }
+
+    public Stream<Replica> voters() {
+        return held.values().stream().flatMap(seat -> seat.voter().stream());
+    }
+
+    private LocalVoter heldSeat(String id) {
+        return new LocalVoter(new VoterId(id, address), disk, lease, config, calls, loop, onChange);
+    }
+
+    private CompletableFuture<Reply> later(Callable<Reply> work) {
+        return Tasks.call(work, disk.io());
+    }
+}

@@ -1,0 +1,77 @@
+package idem.cluster.consensus;
+
+import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the operator what a leaderless group is waiting for, and what to do about it. It is thread-safe. */
+final class NoLeaderReporter {
+    private static final Logger LOG = LoggerFactory.getLogger(NoLeaderReporter.class);
+
+    private final Address self;
+    private final Duration patience;
+    private final Loop loop;
+    /** A founder answers a moment before it has made its seat, and must not be taken at once for one that lost it. */
+    private long seemedNewNs;
+
+    private @Nullable String explanation;
+
+    NoLeaderReporter(Address self, Duration patience, Loop loop) {
+        this.self = self;
+        this.patience = patience;
+        this.loop = loop;
+        seemedNewNs = loop.nanoTime();
+    }
+
+    synchronized Optional<String> explanation() {
+        return Optional.ofNullable(explanation);
+    }
+
+    synchronized void end() {
+        explanation = null;
+    }
+
+    /** @param overdue whether the group has had its time to elect a leader */
+    synchronized void review(HandshakeReplies survey, boolean overdue) {
+        List<Address> silent = survey.silent();
+        if (survey.isOfNewGroup()) {
+            seemedNewNs = loop.nanoTime();
+        }
+        if (!overdue || (silent.isEmpty() && survey.floor().isPresent())) {
+            return;
+        }
+        if (survey.isOfNewGroup() && !silent.isEmpty()) {
+            if (isNews("a new cluster begins once all of its first voters are up; waiting for " + silent)) {
+                LOG.info("{}: {}", self, explanation);
+            }
+        } else if (loop.nanoTime() - seemedNewNs > patience.toNanos() && isNews(complaint(survey))) {
+            LOG.warn("{}: {}; if that can't be done, see `idem cluster recover`", self, explanation);
+        }
+    }
+
+    private boolean isNews(String now) {
+        boolean news = !now.equals(explanation);
+        explanation = now;
+        return news;
+    }
+
+    private static String complaint(HandshakeReplies survey) {
+        String remedy;
+        if (!survey.silent().isEmpty()) {
+            remedy = "start the nodes at " + survey.silent();
+        } else if (survey.showsHistory() && !survey.ahead().isEmpty()) {
+            remedy = "the disks at " + survey.ahead()
+                    + " know of more than these voters hold, so start the latest voters,"
+                    + " with their latest data folders";
+        } else {
+            remedy = "every voter's node is up, so give back their data folders to those that lost them";
+        }
+        return "the control group has no leader, and too few of its disks have answered to be sure of what it saved; "
+                + remedy;
+    }
+}

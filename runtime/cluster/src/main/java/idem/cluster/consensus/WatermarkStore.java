@@ -1,0 +1,191 @@
+package idem.cluster.consensus;
+
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.DistinctLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A disk's {@link CommitWatermark}, which reaches the disk within about a second, or at once if need be. It is thread-safe. */
+public final class WatermarkStore {
+    private static final Duration SYNC_GAP = Duration.ofSeconds(1);
+
+    /** A memo lapses unless it is written again. */
+    private static final Duration MEMO_GAP = Duration.ofHours(1);
+
+    private final VoterDisk disk;
+    private final Loop loop;
+    private final DistinctLog log = new DistinctLog();
+    private final AtomicReference<CommitWatermark> latest;
+    private final AtomicBoolean syncing = new AtomicBoolean();
+    private final Object noting = new Object();
+    private volatile CommitWatermark synced;
+    private volatile Runnable afterSync = () -> {};
+
+    /** With each leader's draw, it has those of all that came before. */
+    private final AtomicReference<Set<Long>> draws;
+
+    private volatile Set<Long> syncedDraws;
+    private volatile ReconfigurationMarker growth;
+    private ReconfigurationMarker keptGrowth;
+    private long retryAtNs;
+    private long memoDueNs;
+
+    WatermarkStore(VoterDisk disk, Loop loop) {
+        ReconfigurationMarker remembered = disk.memo().growth();
+        this.disk = disk;
+        this.loop = loop;
+        synced = disk.mark();
+        syncedDraws = disk.draws();
+        draws = new AtomicReference<>(syncedDraws);
+        keptGrowth = disk.growth();
+        growth = keptGrowth.at().isBefore(remembered.at()) ? remembered : keptGrowth;
+        retryAtNs = loop.nanoTime();
+        memoDueNs = retryAtNs;
+        latest = new AtomicReference<>(synced);
+    }
+
+    public CommitWatermark get() {
+        return Objects.requireNonNull(latest.get());
+    }
+
+    CommitWatermark synced() {
+        return synced;
+    }
+
+    void afterSync(Runnable task) {
+        afterSync = task;
+    }
+
+    /** Returns the draws of all the leaders up to one of this disk's marks, or none if they are not known. */
+    public Set<Long> drawsUpTo(CommitWatermark mark) {
+        Set<Long> known = Objects.requireNonNull(draws.get());
+        return known.contains(mark.draw()) ? known : Set.of();
+    }
+
+    /** Takes the draws of all the leaders so far. They are synced with the next mark, as are those that follow. */
+    public void learn(Set<Long> all) {
+        draws.set(all);
+    }
+
+    /** Takes the draws of the latest few leaders, unless there may be a gap before them. */
+    public void learnLatest(Set<Long> few) {
+        draws.updateAndGet(known -> {
+            if (known.containsAll(few) || Collections.disjoint(known, few)) {
+                return known;
+            }
+            Set<Long> more = new HashSet<>(known);
+            more.addAll(few);
+            return more;
+        });
+    }
+
+    /** Takes a mark of a history that includes this disk's. It never blocks. */
+    public void raise(CommitWatermark told) {
+        latest.accumulateAndGet(told, CommitWatermark::max);
+        syncSoon();
+    }
+
+    /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
+    public void raiseAndSync(CommitWatermark told) throws IOException {
+        if (get().equals(CommitWatermark.NONE)) {
+            forgetGrowthBeyond(told.log());
+        }
+        latest.accumulateAndGet(told, CommitWatermark::max);
+        sync();
+    }
+
+    /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
+    LogPosition position() {
+        return LogPosition.max(get().log(), growth.at());
+    }
+
+    /** Takes note of who votes. It blocks if that has changed, or could not be written before. */
+    void noteVoters(List<Address> first, List<Address> voters, LogPosition committed) throws IOException {
+        synchronized (noting) {
+            ReconfigurationMarker before = growth;
+            growth = growth.with(first, voters, committed);
+            if (!growth.equals(before) || loop.nanoTime() - memoDueNs >= 0) {
+                memoDueNs = loop.nanoTime() + MEMO_GAP.toNanos();
+                disk.keepMemo(new RestartMarker(growth));
+            }
+            if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
+                retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
+                disk.keepGrowth(growth);
+                keptGrowth = growth;
+                retryAtNs = loop.nanoTime();
+            }
+        }
+    }
+
+    /**
+     * Moves the growth before a node joins the voters, since the new ones may commit before {@link #noteVoters} has heard of them.
+     * It blocks. A write that fails is left to that method, which tries again.
+     */
+    public void expectVoter(LogPosition committed) {
+        synchronized (noting) {
+            growth = new ReconfigurationMarker(growth.voters(), LogPosition.max(growth.at(), committed));
+            try {
+                disk.keepMemo(new RestartMarker(growth));
+                disk.keepGrowth(growth);
+                keptGrowth = growth;
+            } catch (IOException e) {
+                log.report("could not note a new voter in the cluster's folder: " + e);
+            }
+        }
+    }
+
+    synchronized CommitWatermark sync() throws IOException {
+        CommitWatermark now = get();
+        if (!now.equals(synced)) {
+            disk.keepMark(now);
+            synced = now;
+            afterSync.run();
+        }
+        keepDraws();
+        return now;
+    }
+
+    /** An empty disk that joins behind its node's growth has joined a cluster that was founded again. */
+    private void forgetGrowthBeyond(LogPosition committed) throws IOException {
+        synchronized (noting) {
+            if (committed.isBefore(growth.at())) {
+                growth = ReconfigurationMarker.NONE;
+                disk.keepMemo(new RestartMarker(growth));
+            }
+        }
+    }
+
+    /** Without them a disk is only harder to place, so a node goes on though they find no room. */
+    private void keepDraws() {
+        Set<Long> now = Objects.requireNonNull(draws.get());
+        if (!now.equals(syncedDraws)) {
+            try {
+                disk.keepDraws(now);
+                syncedDraws = now;
+            } catch (IOException e) {
+                log.report("could not note the cluster's leaders on this disk: " + e);
+            }
+        }
+    }
+
+    private void syncSoon() {
+        if (!get().equals(synced) && syncing.compareAndSet(false, true)) {
+            var _ = Tasks.call(this::sync, disk.io())
+                    .whenComplete((_, _) -> loop.after(SYNC_GAP, () -> {
+                        syncing.set(false);
+                        syncSoon();
+                    }));
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.transport.Address;
+import idem.engine.run.Phase;
+import idem.engine.wire.MalformedException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a seat's files say, read without a server and without changing them. It reads as far as it can, and keeps what
+ * came before any damage.
+ *
+ * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
+ * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
+ * @param unreadable the files that could not be read to their ends
+ */
+public record OfflineVoterReader(List<RunListing> runs, List<Address> nodes, long lastRun, List<String> unreadable) {
+    private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
+    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
+    private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
+    private static final Logger LOG = LoggerFactory.getLogger(OfflineVoterReader.class);
+
+    /** Reads each seat in a node's folder of seats. */
+    public static List<OfflineVoterReader> readAll(Path seats) {
+        return foldersIn(seats).map(seat -> read(seat)).toList();
+    }
+
+    public static boolean existsIn(Path seats) {
+        return foldersIn(seats).findAny().isPresent();
+    }
+
+    private static Stream<Path> foldersIn(Path seats) {
+        File[] folders = Objects.requireNonNullElse(seats.toFile().listFiles(), new File[0]);
+        return Stream.of(folders)
+                .filter(folder -> VoterId.isId(folder.getName()))
+                .map(File::toPath);
+    }
+
+    private static OfflineVoterReader read(Path seat) {
+        List<Path> files = VoterFolders.contents(seat);
+        Replay replay = new Replay();
+        for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
+            if (replay.startFrom(snapshot.file(), snapshot.index())) {
+                break;
+            }
+        }
+        Ledger snapshot = replay.ledger;
+        numbered(files, SEGMENT).forEach(segment -> replay.follow(segment.file()));
+        return new OfflineVoterReader(
+                RunListing.byRun(Stream.of(
+                                snapshot.runs().stream().map(RunRecord::listing),
+                                replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
+                                replay.recovered.stream())
+                        .flatMap(parts -> parts)),
+                Stream.of(
+                                replay.ledger.roster().disks().stream()
+                                        .filter(node -> !node.standing().isRetired())
+                                        .map(NodeRecord::address),
+                                replay.ledger.roster().missed().stream(),
+                                Stream.ofNullable(
+                                        replay.ledger.roster().lineage().forkedAt()))
+                        .flatMap(nodes -> nodes)
+                        .toList(),
+                replay.ledger.lastRun(),
+                replay.unreadable);
+    }
+
+    /**
+     * A log does not say how much of it was committed. But a coordinator acts only on what was: it places a run only once
+     * that has its number, and finishes it only once all of its results are saved.
+     */
+    static RunListing unlessUncommitted(RunRecord run) {
+        RunListing listing = run.listing();
+        long number = run.state().course().hasBegun() ? run.id() : RunListing.NO_NUMBER;
+        if (run.state().phase() != Phase.FINISHED) {
+            return new RunListing(number, run.identity(), listing.origin(), null, List.of(), listing.results());
+        }
+        RunListing.Stop stop = Objects.requireNonNull(listing.stop()).unconfirmed();
+        return new RunListing(
+                number, run.identity(), listing.origin(), stop, listing.confirmed(), listing.unconfirmed());
+    }
+
+    /** A backup that was copied over the folder may have brought back an open segment, whose closed one comes first. */
+    private static List<Numbered> numbered(List<Path> files, Pattern pattern) {
+        List<Numbered> found = new ArrayList<>();
+        for (Path file : files) {
+            Matcher name = pattern.matcher(file.toFile().getName());
+            if (name.matches()) {
+                found.add(new Numbered(Long.parseLong(name.group(1)), file));
+            }
+        }
+        found.sort(Comparator.comparingLong(Numbered::index).thenComparing(Numbered::file));
+        return found;
+    }
+
+    private record Numbered(long index, Path file) {}
+
+    private static final class Replay {
+        private final List<String> unreadable = new ArrayList<>();
+
+        private Ledger ledger = Ledger.EMPTY;
+
+        private long nextIndex;
+
+        /** The numbers of the runs that recoveries have restored. None ends before those have been committed. */
+        private List<RunListing> recovered = List.of();
+
+        boolean startFrom(Path snapshot, long lastIndex) {
+            try {
+                ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
+
+                nextIndex = lastIndex + 1;
+                return true;
+            } catch (IOException | MalformedException e) {
+                LOG.warn("{} can't be read: {}", snapshot, e.toString());
+                unreadable.add(snapshot.toString());
+                return false;
+            }
+        }
+
+        void follow(Path segment) {
+            try {
+                LogSegment.readSegmentFile(
+                        segment.toFile(),
+                        LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                        LARGEST_ENTRY,
+                        RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
+                        null,
+                        this::apply);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("{} can't be read to its end: {}", segment, e.toString());
+                unreadable.add(segment.toString());
+            }
+        }
+
+        /** Entries after a gap are passed over, since they name runs by numbers that the gap may have given out. */
+        private void apply(LogEntryProto logged) {
+            if (logged.getIndex() == nextIndex) {
+                if (logged.hasStateMachineLogEntry()) {
+                    LedgerMachine.entryOf(logged).ifPresent(this::apply);
+                }
+                nextIndex++;
+            }
+        }
+
+        private void apply(Entry entry) {
+            ledger = ledger.apply(entry);
+            if (entry instanceof Entry.EndRecovery) {
+                recovered = ledger.runs().stream()
+                        .filter(run -> run.state().plan().sha256().isEmpty())
+                        .map(run -> run.listing().only(List.of(), List.of()))
+                        .toList();
+            }
+        }
+    }
+}

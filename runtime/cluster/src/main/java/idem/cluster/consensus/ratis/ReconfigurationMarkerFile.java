@@ -1,0 +1,38 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.consensus.ReconfigurationMarker;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.upgrade.OldRecords;
+import idem.engine.wire.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Keeps a node's {@link ReconfigurationMarker} as a {@link MirroredFile} in the cluster's folder, beside its {@link PartnerFile}. */
+public final class ReconfigurationMarkerFile {
+    private static final RecordCodec<ReconfigurationMarker> GROWTHS = RecordCodec.of(ReconfigurationMarker.class);
+
+    private final Path file;
+
+    public ReconfigurationMarkerFile(Path folder, Address node, ClusterGeneration era) {
+        file = folder.resolve("growth-" + PartnerFile.suffix(node, era));
+    }
+
+    /** Is for a node that begins or joins another history. */
+    public void delete() throws IOException {
+        if (MirroredFile.exists(file)) {
+            MirroredFile.delete(file);
+        }
+    }
+
+    ReconfigurationMarker read() {
+        return MirroredFile.readAndMend(file)
+                .map(OldRecords::growth)
+                .map(GROWTHS::decode)
+                .orElse(ReconfigurationMarker.NONE);
+    }
+
+    void write(ReconfigurationMarker growth) throws IOException {
+        MirroredFile.write(file, GROWTHS.encode(growth));
+    }
+}

@@ -1,0 +1,333 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.consensus.CachedHardState;
+import idem.cluster.consensus.Fence;
+import idem.cluster.consensus.ReconfigurationMarker;
+import idem.cluster.consensus.Replica;
+import idem.cluster.consensus.RestartMarker;
+import idem.cluster.consensus.VoterDisk;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.protocol.VoterReport;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.wire.RecordCodec;
+import idem.verifier.stored.Tag;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder for each of a node's seats, with Ratis for their server.
+ *
+ * <pre>
+ * SEAT/         see {@link VoterStorage}
+ * SEAT/remade   is there if the seat was lost, and made again
+ * aside-SEAT/   what was left of it then, until the seat is deleted
+ * </pre>
+ */
+public final class VoterFolders implements VoterDisk {
+    private static final String REMADE = "remade";
+    private static final String ASIDE = "aside-";
+    /** No configuration names this seat, so a server that goes by it never stands for election. */
+    private static final String READER = "0-f";
+
+    record Leaders(@Tag(1) Set<Long> draws) {}
+
+    private static final RecordCodec<CommitWatermark> MARKS = RecordCodec.of(CommitWatermark.class);
+    private static final RecordCodec<Leaders> LEADERS = RecordCodec.of(Leaders.class);
+
+    private final Path root;
+    private final Path markFile;
+    private final PartnerFile partner;
+    private final ReconfigurationMarkerFile growth;
+    private final RestartMarkerFile memo;
+    private final int founders;
+    private final Calls calls;
+    private final DiskBallast reserve;
+    private final List<String> found;
+
+    /** Calls into Ratis block. On a one-core node, virtual threads would queue them behind the store's work. */
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("seat").daemon().factory());
+
+    public VoterFolders(
+            Path root,
+            Path markFile,
+            ClusterConfig config,
+            Calls calls,
+            PartnerFile partner,
+            ReconfigurationMarkerFile growth,
+            RestartMarkerFile memo)
+            throws IOException {
+        this.markFile = markFile;
+        this.partner = partner;
+        this.growth = growth;
+        this.memo = memo;
+        this.root = Files.createDirectories(root);
+        this.founders = config.founders().size();
+        this.calls = calls;
+        reserve = new DiskBallast(root);
+        try (Stream<Path> paths = Files.list(root)) {
+            found = paths.map(path -> path.getFileName().toString())
+                    .filter(VoterId::isId)
+                    .toList();
+        }
+    }
+
+    /** Gives a founder its empty seat, if it is one of the first voters. */
+    public static void format(Path root, ClusterConfig config, Address address) throws IOException {
+        for (VoterId seat : VoterId.founding(config)) {
+            if (seat.address().equals(address)) {
+                makeFolder(root.resolve(seat.id()));
+            }
+        }
+    }
+
+    /** Frees the room that is held for the seats in a folder, which are never to open again. */
+    public static void giveUpReserve(Path root) {
+        new DiskBallast(root).giveUp();
+    }
+
+    /** The files stay, since a node must write them before it joins, and its disk may be too full for new ones. */
+    public static void clearMark(Path markFile) throws IOException {
+        if (MirroredFile.exists(markFile)) {
+            MirroredFile.write(markFile, MARKS.encode(CommitWatermark.NONE));
+        }
+    }
+
+    @Override
+    public Executor io() {
+        return threads;
+    }
+
+    @Override
+    public List<String> found() {
+        return found;
+    }
+
+    @Override
+    public boolean isBlank(String id) {
+        return contents(root.resolve(id)).size() <= 1;
+    }
+
+    @Override
+    public boolean isTrimmed(String id) {
+        return contents(root.resolve(id)).stream()
+                .anyMatch(path -> path.toFile().getName().startsWith("snapshot."));
+    }
+
+    @Override
+    public boolean isRemade(String id) {
+        return !Files.notExists(root.resolve(id).resolve(REMADE));
+    }
+
+    /** The folder gets its name last, since without its flag it would pass for a seat that never held anything. */
+    @Override
+    public synchronized void remake(String id) throws IOException {
+        requireOpen();
+        reserve.drawIfShort();
+        Path draft = root.resolve(REMADE);
+        deleteFolder(draft);
+        Files.createFile(Files.createDirectory(draft).resolve(REMADE));
+        SealedFile.sync(draft);
+        Path folder = root.resolve(id);
+        if (Files.exists(root.resolve(ASIDE + id))) {
+            deleteFolder(folder);
+        } else if (Files.exists(folder)) {
+            Files.move(folder, root.resolve(ASIDE + id), StandardCopyOption.ATOMIC_MOVE);
+        }
+        Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+        SealedFile.sync(root);
+    }
+
+    @Override
+    public VoterReport read(VoterId seat, List<VoterId> first) throws IOException {
+        Path folder = root.resolve(seat.id());
+        var founding = new VoterConfiguration(first, List.of());
+        if (Files.isDirectory(folder) && isBlank(seat.id())) {
+            return new VoterReport(0, LogPosition.EMPTY, founding, false);
+        }
+        reserve.drawIfShort();
+        var reader = new VoterId(READER, seat.address());
+        try (var voter =
+                new RatisReplica(reader, folder, List.of(), founders, Fence.closed(() -> 0), calls, () -> {})) {
+            VoterReport found = voter.report();
+            return found.seating().all().isEmpty()
+                    ? new VoterReport(found.term(), found.log(), founding, false)
+                    : found;
+        }
+    }
+
+    @Override
+    public Replica create(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+        reserve.drawIfShort();
+        makeFolder(root.resolve(seat.id()));
+        return start(seat, first, fence, onChange);
+    }
+
+    @Override
+    public Replica open(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+        reserve.drawIfShort();
+        return start(seat, first, fence, onChange);
+    }
+
+    @Override
+    public CommitWatermark mark() {
+        return MirroredFile.readAndMend(markFile).map(MARKS::decode).orElse(CommitWatermark.NONE);
+    }
+
+    @Override
+    public synchronized void keepMark(CommitWatermark mark) throws IOException {
+        requireOpen();
+        MirroredFile.write(markFile, MARKS.encode(mark));
+    }
+
+    @Override
+    public Set<Long> draws() {
+        return MirroredFile.readAndMend(leadersBeside(markFile))
+                .map(LEADERS::decode)
+                .map(Leaders::draws)
+                .orElse(Set.of());
+    }
+
+    @Override
+    public synchronized void keepDraws(Set<Long> draws) throws IOException {
+        requireOpen();
+        MirroredFile.write(leadersBeside(markFile), LEADERS.encode(new Leaders(draws)));
+    }
+
+    @Override
+    public Optional<Address> partner() {
+        return partner.get();
+    }
+
+    @Override
+    public synchronized void keepPartner(@Nullable Address next) throws IOException {
+        requireOpen();
+        partner.set(next);
+    }
+
+    @Override
+    public ReconfigurationMarker growth() {
+        return growth.read();
+    }
+
+    @Override
+    public synchronized void keepGrowth(ReconfigurationMarker next) throws IOException {
+        requireOpen();
+        growth.write(next);
+    }
+
+    @Override
+    public RestartMarker memo() {
+        return memo.read();
+    }
+
+    @Override
+    public void keepMemo(RestartMarker next) throws IOException {
+        synchronized (memo) {
+            requireOpen();
+            memo.write(next);
+        }
+    }
+
+    @Override
+    public CachedHardState lease() {
+        return memo.readLease();
+    }
+
+    @Override
+    public void keepLease(CachedHardState next) throws IOException {
+        synchronized (memo) {
+            requireOpen();
+            memo.write(next);
+        }
+    }
+
+    /** Leases are kept only on Linux, where this is the time since the boot. */
+    @Override
+    public long uptimeNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void keepRoom() {
+        unlessClosed(reserve::replenish);
+    }
+
+    @Override
+    public void delete(String id) {
+        unlessClosed(() -> List.of(ASIDE + id, id).forEach(name -> deleteFolder(root.resolve(name))));
+    }
+
+    @Override
+    public void giveUpRoom() {
+        unlessClosed(reserve::giveUp);
+    }
+
+    @Override
+    public synchronized void close() {
+        synchronized (memo) {
+            threads.shutdown();
+        }
+    }
+
+    /** Lists the folder and everything in it, parents first. A running server may rename files meanwhile. */
+    static List<Path> contents(Path folder) {
+        List<Path> paths = new ArrayList<>(List.of(folder));
+        for (int i = 0; i < paths.size(); i++) {
+            File[] children = paths.get(i).toFile().listFiles();
+            if (children != null) {
+                Arrays.stream(children).map(File::toPath).forEach(paths::add);
+            }
+        }
+        return paths;
+    }
+
+    private Replica start(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+        return new RatisReplica(seat, root.resolve(seat.id()), first, founders, fence, calls, onChange);
+    }
+
+    /** Once the node has closed, its folder may be another's. */
+    private synchronized void unlessClosed(Runnable change) {
+        if (!threads.isShutdown()) {
+            change.run();
+        }
+    }
+
+    private void requireOpen() throws IOException {
+        if (threads.isShutdown()) {
+            throw new IOException("the node is stopping");
+        }
+    }
+
+    private static void deleteFolder(Path folder) {
+        contents(folder).reversed().forEach(path -> path.toFile().delete());
+    }
+
+    private static void makeFolder(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        SealedFile.sync(folder.resolve(".."));
+        SealedFile.sync(folder.resolve("../.."));
+    }
+
+    private static Path leadersBeside(Path markFile) {
+        return markFile.resolveSibling("leaders");
+    }
+}

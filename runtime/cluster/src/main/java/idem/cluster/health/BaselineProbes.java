@@ -1,0 +1,112 @@
+package idem.cluster.health;
+
+import idem.cluster.ledger.NodeRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * Picks a few nodes that nobody accuses, in turn, to be challenged together. How long most of them take to answer is what
+ * an accused node is measured against, so an overload of the leader, the network or the nodes convicts nobody.
+ */
+final class BaselineProbes {
+    private static final int NODES_PER_ROUND = 8;
+    private static final int ROUNDS_REMEMBERED = 4;
+    /** A prime, so that everybody has a turn, and those of one round are far apart in the grid. */
+    private static final int STRIDE = 7_919;
+    /** A round that takes longer is given up, so that the dead are found even if they are most. */
+    private static final long LONGEST_ROUND_MS = 1_500;
+
+    /** However late others answer, nobody is waited for longer than this. */
+    private static final long LONGEST_PATIENCE_MS = 60_000;
+
+    private final Set<Integer> awaited = new HashSet<>();
+    private int answers;
+    private int accused;
+    private long lastAnswerMs;
+    private int next;
+    private long begunMs;
+
+    /** How long the latest rounds took. The longest counts, since one round may have been lucky. */
+    private final long[] tookMs = new long[ROUNDS_REMEMBERED];
+
+    private int rounds;
+
+    /** The longest that any answer took which came in each of the latest rounds. */
+    private final long[] slowestMs = new long[ROUNDS_REMEMBERED];
+
+    /** Returns the nodes to challenge, if the last round is over and began at least {@code gapMs} ago. */
+    List<NodeRecord> begin(List<NodeRecord> live, Predicate<NodeRecord> unaccused, long gapMs, long nowMs) {
+        if (nowMs - begunMs < (awaited.isEmpty() ? gapMs : LONGEST_ROUND_MS)) {
+            return List.of();
+        }
+        if (!awaited.isEmpty()) {
+            end(nowMs);
+        }
+        List<NodeRecord> called = new ArrayList<>();
+        for (int i = 0; i < live.size() && called.size() < NODES_PER_ROUND; i++) {
+            next = (next + STRIDE) % live.size();
+            Optional.of(live.get(next)).filter(unaccused).ifPresent(called::add);
+        }
+        called.forEach(node -> awaited.add(node.node()));
+        answers = 0;
+        accused = 0;
+        begunMs = nowMs;
+        return called;
+    }
+
+    /** Stops waiting for a node, which has answered or has been accused. */
+    void strikeOff(int node, boolean answered, long nowMs) {
+        if (awaited.remove(node)) {
+            if (answered) {
+                answers++;
+                lastAnswerMs = nowMs;
+            } else {
+                accused++;
+            }
+            if (answers >= 3 * awaited.size()) {
+                // A round may be called just after a few of its nodes have failed. How long it took to accuse those
+                // says
+                // nothing of the rest, unless they are no minority.
+                end(answers > accused + awaited.size() ? lastAnswerMs : nowMs);
+            }
+        }
+    }
+
+    /**
+     * A round leaves out those who owe an answer, so it can't see that they are too many to be a rack. Returns the delay to
+     * assume for that: none up to a quarter of all, and the longest from a little beyond half.
+     */
+    static long crowdDelayMs(int owing, int live) {
+        double share = (double) (owing - NODES_PER_ROUND) / Math.max(1, live);
+        return (long) (LONGEST_ROUND_MS * Math.clamp(3 * (share - 0.25), 0, 1));
+    }
+
+    /** Returns how long it takes three quarters of the nodes to answer. */
+    long usualDelayMs(long nowMs) {
+        return LongStream.of(tookMs).reduce(awaited.isEmpty() ? 0 : nowMs - begunMs, Math::max);
+    }
+
+    /** Takes note of how long a live node took to answer its challenge, whether or not it was called in a round. */
+    void heard(long delayMs) {
+        int place = rounds % ROUNDS_REMEMBERED;
+        slowestMs[place] = Math.max(slowestMs[place], delayMs);
+    }
+
+    /** Rounds that are given up can't show how late answers are. Returns twice the latest delays then, and otherwise 0. */
+    long patienceBeyondRoundsMs(long nowMs) {
+        return usualDelayMs(nowMs) < LONGEST_ROUND_MS
+                ? 0
+                : Math.min(2 * LongStream.of(slowestMs).reduce(0, Math::max), LONGEST_PATIENCE_MS);
+    }
+
+    private void end(long nowMs) {
+        awaited.clear();
+        tookMs[rounds++ % ROUNDS_REMEMBERED] = nowMs - begunMs;
+        slowestMs[rounds % ROUNDS_REMEMBERED] = 0;
+    }
+}

@@ -1,0 +1,116 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.transport.Address;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers an operator's requests to drain and remove nodes. */
+final class NodeHandler {
+    private static final String STILL_VOTES =
+            "it is still a voter, and stays one while too many others are down; start or remove those first";
+
+    private final Term term;
+    private final VoterReconfigurer seats;
+    private final DrainAudit audit;
+
+    NodeHandler(Term term, VoterReconfigurer seats, DrainAudit audit) {
+        this.term = term;
+        this.seats = seats;
+        this.audit = audit;
+    }
+
+    CompletableFuture<Reply> drain(Address address, boolean draining) {
+        return term.read()
+                .thenCompose(ledger -> ledger.roster()
+                        .at(address)
+                        .map(node -> setDraining(node, draining))
+                        .orElseGet(() -> CompletableFuture.completedFuture(noSuchNode(address))));
+    }
+
+    CompletableFuture<Reply> drained(Address address) {
+        return term.read().thenApply(ledger -> {
+            NodeRecord node = ledger.roster().at(address).orElse(null);
+            if (node == null) {
+                return noSuchNode(address);
+            }
+            if (!node.draining()) {
+                return new Reply.Refused(address + " is not draining any more");
+            }
+            return dependant(node, ledger).<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new);
+        });
+    }
+
+    /** A node that is down goes as soon as it has no seat, on the operator's word. A live one goes when nothing depends on it. */
+    CompletableFuture<Reply> remove(Address address) {
+        return term.read().thenCompose(ledger -> {
+            NodeRecord node = ledger.roster().at(address).orElse(null);
+            if (node == null) {
+                boolean known = ledger.roster().disks().stream()
+                        .anyMatch(disk -> disk.address().equals(address));
+                return CompletableFuture.completedFuture(known ? new Reply.Done() : noSuchNode(address));
+            }
+            seats.release(address);
+            if (!node.isLive()) {
+                // It may be back at any moment, and the group may have come to need its seat by then.
+                return votes(node)
+                        ? CompletableFuture.completedFuture(new Reply.NotYet(STILL_VOTES))
+                        : commit(new Entry.Remove(node.disk()));
+            }
+            if (ledger.roster().disks().stream().filter(NodeRecord::isLive).count() == 1) {
+                return CompletableFuture.completedFuture(new Reply.Refused(address + " is the only live node"));
+            }
+            if (!node.draining()) {
+                return setDraining(node, true).thenApply(_ -> new Reply.NotYet("it is draining"));
+            }
+            return obstacle(node, ledger)
+                    .map(why -> CompletableFuture.<Reply>completedFuture(new Reply.NotYet(why)))
+                    .orElseGet(() -> commit(new Entry.Remove(node.disk())));
+        });
+    }
+
+    private Optional<String> obstacle(NodeRecord node, Ledger ledger) {
+        return votes(node) ? Optional.of(STILL_VOTES) : dependant(node, ledger);
+    }
+
+    private boolean votes(NodeRecord node) {
+        if (seats.isPartner(node.address())) {
+            return true;
+        }
+        return term.voter()
+                .committedSeating()
+                .map(seating ->
+                        seating.seats().stream().anyMatch(seat -> seat.address().equals(node.address())))
+                .orElse(true);
+    }
+
+    /** Names something that would be rolled back, or left short of copies, if every draining node stopped now. */
+    private Optional<String> dependant(NodeRecord node, Ledger ledger) {
+        for (RunRecord run : ledger.running()) {
+            if (run.state().course().shards().stream()
+                    .anyMatch(shard -> shard.owner().node() == node.node())) {
+                return Optional.of("it still runs shards of run " + run.id());
+            }
+        }
+        return audit.obstacle(node);
+    }
+
+    private CompletableFuture<Reply> setDraining(NodeRecord node, boolean draining) {
+        if (draining) {
+            audit.commanded(node);
+        }
+        return commit(new Entry.Drain(node.disk(), draining));
+    }
+
+    private CompletableFuture<Reply> commit(Entry entry) {
+        return term.commit(entry).thenApply(_ -> new Reply.Done());
+    }
+
+    private static Reply noSuchNode(Address address) {
+        return new Reply.Refused("no node is at " + address + "; `idem status` lists the nodes");
+    }
+}

@@ -1,0 +1,188 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexProgress;
+import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.IndexSummary;
+import idem.cluster.protocol.NodeReport;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the disks' indexes supplied with the ledger's runs, and takes the runs back from them in a recovery. */
+final class RecoveryHandler {
+    private static final Reply.NotYet UNFINISHED =
+            new Reply.NotYet("a recovery has not ended; if none is under way, run `idem cluster recover` again");
+
+    private final Term term;
+    private final ClusterGeneration era;
+
+    /** What each process last said of its index, as far as that went beyond the ledger. */
+    private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
+
+    /** The node for which a halt is on its way into the ledger. */
+    private volatile @Nullable Address halting;
+
+    RecoveryHandler(Term term, ClusterGeneration era) {
+        this.term = term;
+        this.era = era;
+    }
+
+    static Reply.NotYet haltedBy(Address node) {
+        return new Reply.NotYet(
+                "the control group has halted, since the disk at " + node + " knows of entries that it lacks,"
+                        + " as when voters come back with old disks; run `idem cluster recover " + node
+                        + "` to keep the runs of both");
+    }
+
+    /** Halts the group from this moment, for a disk that its election passed over, unless a recovery has given that up. */
+    void haltUnlessReconciled(Address node, NodeReport disk) {
+        CommitWatermark mark = disk.mark();
+        if (forkedAt() == null && !mark.isIn(term.ledger()) && !mark.isSupersededBy(term.ledger(), disk.draws())) {
+            halting = node;
+            var _ = term.commit(new Entry.TwoHistories(node));
+        }
+    }
+
+    /** A halted group will never serve a run again, so its clients are not left waiting for one. */
+    Reply excuse(Request.ForLeader heldBack) {
+        boolean halted = forkedAt() != null;
+        return halted && (heldBack instanceof Request.Submit || heldBack instanceof Request.Watch)
+                ? new Reply.Refused(delay().why())
+                : delay();
+    }
+
+    /** Says why requests are held back. May be called from any thread. */
+    Reply.NotYet delay() {
+        Address forkedAt = forkedAt();
+        return forkedAt == null ? UNFINISHED : haltedBy(forkedAt);
+    }
+
+    /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
+    boolean isUnderWay() {
+        return era.isAfter(term.ledger().era()) || forkedAt() != null;
+    }
+
+    boolean holdsBack(Request.ForLeader request) {
+        return isUnderWay()
+                && switch (request) {
+                    case Request.Submit _,
+                            Request.Watch _,
+                            Request.Cancel _,
+                            Request.Status _,
+                            Request.Locate _,
+                            Request.Unreachable _,
+                            Request.Drained _,
+                            Request.Remove _,
+                            Request.UpdateIndex _ -> true;
+                    default -> false;
+                };
+    }
+
+    /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */
+    CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
+        Ledger ledger = term.ledger();
+        return term.loop().offload(() -> {
+            reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
+            return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
+        });
+    }
+
+    /**
+     * Lists the runs of which some nodes' disks may know more than the ledger, as after the voters were restored from a backup.
+     * Each comes with the highest number that they give it.
+     */
+    SortedMap<String, Long> forgottenOn(Ledger ledger, Predicate<NodeRecord> which) {
+        return runsOn(ledger, which, IndexProgress::exceeds);
+    }
+
+    /**
+     * Names a run of which any disk may have results that nothing there names, if there is one. An unconfirmed result is no cause
+     * for that, since each copy of it is labelled. It holds up only its own disks, for a recovery may be unable to add it.
+     */
+    Optional<String> surelyForgotten(Ledger ledger) {
+        return runsOn(ledger, NodeRecord::isLive, IndexProgress::surelyExceeds).keySet().stream()
+                .findFirst();
+    }
+
+    /** Says how a disk's index compares with the ledger, as far as this leader has heard. */
+    DiskReconciliation accountOf(NodeRecord node, Ledger ledger) {
+        if (!forgottenOn(ledger, node::equals).isEmpty()) {
+            return DiskReconciliation.AHEAD;
+        }
+        IndexSummary report = reportsByNode.get(node.node());
+        return report != null && report.whole() ? DiskReconciliation.SETTLED : DiskReconciliation.OPEN;
+    }
+
+    /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
+    Optional<String> obstacle(NodeRecord leaving, Ledger ledger) {
+        IndexSummary report = reportsByNode.get(leaving.node());
+        if (leaving.isLive() && report == null) {
+            return Optional.of("it has not yet said which runs its disk knows");
+        }
+        if (leaving.isLive() && report != null && !report.whole()) {
+            return Optional.of(
+                    "its index can't be read, so it may hold results that the cluster has forgotten; if that lasts, stop it, remove it with --lost, and keep its folder");
+        }
+        return surelyForgotten(ledger)
+                .map(run -> "a disk knows more of run " + run
+                        + " than the cluster does, so first run `idem cluster recover`")
+                .or(() -> forgottenOn(ledger, node -> node.disk() == leaving.disk()).keySet().stream()
+                        .findFirst()
+                        .map(run -> "its disk knows more of run " + run + " than the cluster does, so first run"
+                                + " `idem cluster recover`; if that leaves a result out, stop the node, remove it with"
+                                + " --lost, and keep its folder"));
+    }
+
+    CompletableFuture<Reply> list(Request.Listing request) {
+        return term.read()
+                .thenApply(ledger -> ledger.runWithIdentity(request.identity())
+                        .<Reply>map(
+                                run -> new Reply.Listed(run.listing().slice(request.first(), IndexUpdate.MOST_RESULTS)))
+                        .orElseGet(() -> new Reply.NotYet("it has no such run")));
+    }
+
+    CompletableFuture<Reply> end() {
+        return commit(new Entry.EndRecovery(era));
+    }
+
+    CompletableFuture<Reply> commit(Entry entry) {
+        return term.commitLarge(entry).thenApply(_ -> new Reply.Done());
+    }
+
+    private SortedMap<String, Long> runsOn(
+            Ledger ledger, Predicate<NodeRecord> which, BiPredicate<IndexProgress, RunRecord> exceeds) {
+        return ledger.roster().disks().stream()
+                .filter(which)
+                .flatMap(node ->
+                        Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
+                .flatMap(report -> report.known().entrySet().stream())
+                .filter(known -> ledger.runWithIdentity(known.getKey())
+                        .map(run -> exceeds.test(known.getValue(), run))
+                        .orElse(true))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, known -> known.getValue().number(), Math::max, TreeMap::new));
+    }
+
+    private @Nullable Address forkedAt() {
+        Address recorded = term.ledger().roster().lineage().forkedAt();
+        return recorded != null ? recorded : halting;
+    }
+}

@@ -1,0 +1,157 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
+import idem.cluster.store.BlobCatalogue;
+import idem.cluster.store.CopyRule;
+import idem.cluster.store.Holders;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.TooFewCopiesException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Lets the ledger name only what is there now. A blob may have been stored long ago, as while there was no leader, and
+ * since have been collected, or have gone with its disks. So its holders are asked just before the entry is proposed.
+ * Only the control thread may call it.
+ */
+final class ReplicationCheck {
+    /** A copy that was read back so lately, as each is when it is written, is not read again. */
+    private static final Duration READ_WITHIN = Duration.ofSeconds(10);
+
+    /** If a commit takes longer, the holders are asked again before anybody is told that it may drop its bytes. */
+    private static final long STALE_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long GIVEN_UP_FOR_NS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Term term;
+    private final Holders holders;
+    private final CurrentPolicy policy;
+    private final Set<Naming> namings = new LinkedHashSet<>();
+    private final Map<String, Long> givenUpNs = new HashMap<>();
+
+    ReplicationCheck(Term term, Holders holders, CurrentPolicy policy) {
+        this.term = term;
+        this.holders = holders;
+        this.policy = policy;
+    }
+
+    /** Has an entry committed, or fails with {@link TooFewCopiesException}. */
+    CompletableFuture<Ledger> name(List<BlobRef> blobs, Supplier<CompletableFuture<Ledger>> commit) {
+        Naming naming = new Naming(blobs);
+        namings.add(naming);
+        blobs.forEach(blob -> givenUpNs.remove(blob.sha256()));
+        long begunNs = term.loop().nanoTime();
+        return new Inquiry(blobs)
+                .ask()
+                .thenCompose(_ -> {
+                    naming.proposedAt = term.ledger().version();
+                    return commit.get();
+                })
+                .thenCompose(ledger -> term.loop().nanoTime() - begunNs < STALE_NS
+                        ? CompletableFuture.completedFuture(ledger)
+                        : new Inquiry(blobs).ask().thenApply(_ -> ledger))
+                .whenCompleteAsync((_, _) -> namings.remove(naming), term.loop());
+    }
+
+    /** Says whether an entry is on its way whose copies were counted before the ledger had reached a version. */
+    boolean isNamingFromBefore(long version) {
+        return namings.stream().anyMatch(naming -> naming.proposedAt < version);
+    }
+
+    /** Says whether a new cluster's nodes are still joining, and those that have could not make a quorum. */
+    boolean awaitsMachines() {
+        return !policy.get().canSave();
+    }
+
+    void giveUp(List<String> hashes) {
+        hashes.forEach(sha256 -> givenUpNs.put(sha256, term.loop().nanoTime()));
+    }
+
+    BlobCatalogue.Disposal disposal(boolean halted) {
+        givenUpNs.values().removeIf(sinceNs -> term.loop().nanoTime() - sinceNs > GIVEN_UP_FOR_NS);
+        return new BlobCatalogue.Disposal(
+                halted,
+                namings.stream()
+                        .flatMap(naming -> naming.blobs.stream())
+                        .map(BlobRef::sha256)
+                        .collect(Collectors.toSet()),
+                Set.copyOf(givenUpNs.keySet()));
+    }
+
+    private static final class Naming {
+        final List<BlobRef> blobs;
+        long proposedAt = Long.MAX_VALUE;
+
+        Naming(List<BlobRef> blobs) {
+            this.blobs = blobs;
+        }
+    }
+
+    /** Asks every holder, and ends as soon as enough have answered. */
+    private final class Inquiry {
+        private final List<BlobRef> blobs;
+        private final Map<String, List<NodeRecord>> witnesses = new HashMap<>();
+        private final CompletableFuture<Void> verdict = new CompletableFuture<>();
+        private int awaited;
+
+        Inquiry(List<BlobRef> blobs) {
+            this.blobs = blobs;
+        }
+
+        CompletableFuture<Void> ask() {
+            List<NodeRecord> nodes = term.ledger().roster().disks();
+            Holders.byDisk(blobs).subMap(0, nodes.size()).forEach((disk, held) -> {
+                NodeRecord node = nodes.get(disk);
+                if (node.isLive()) {
+                    awaited++;
+                    var _ = holders.ask(node.asDisk(), held, READ_WITHIN)
+                            .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
+                }
+            });
+            judge();
+            return verdict;
+        }
+
+        private void hear(NodeRecord node, List<String> hashes) {
+            awaited--;
+            if (!verdict.isDone()) {
+                hashes.forEach(sha256 -> witnesses
+                        .computeIfAbsent(sha256, _ -> new ArrayList<>())
+                        .add(node));
+                judge();
+            }
+        }
+
+        private void judge() {
+            Roster roster = term.ledger().roster();
+            CopyRule quorum = policy.of(roster).quorum();
+            List<BlobRef> lacking = blobs.stream()
+                    .filter(blob -> !quorum.isMetBy(disksWith(blob, roster)))
+                    .toList();
+            if (lacking.isEmpty()) {
+                verdict.complete(null);
+            } else if (awaited == 0) {
+                verdict.completeExceptionally(new TooFewCopiesException(lacking));
+            }
+        }
+
+        /** A disk that has been started again since it answered may have come back old. */
+        private List<Integer> disksWith(BlobRef blob, Roster roster) {
+            return witnesses.getOrDefault(blob.sha256(), List.of()).stream()
+                    .filter(witness -> roster.disks().get(witness.disk()).node() == witness.node())
+                    .map(NodeRecord::disk)
+                    .toList();
+        }
+    }
+}

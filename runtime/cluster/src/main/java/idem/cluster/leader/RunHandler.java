@@ -1,0 +1,205 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.OversizedEntryException;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.TooFewCopiesException;
+import idem.engine.run.Phase;
+import idem.engine.run.Progress;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
+final class RunHandler {
+
+    private record Watcher(Request.Watch watch, long untilMs, CompletableFuture<Reply> reply) {}
+
+    private final Term term;
+    private final AwakeClock clock;
+    private final VoterReconfigurer seats;
+    private final RunQueue queue;
+    private final Coordinators coordinators;
+    private final ReplicationCheck replicationCheck;
+    private final SaveConfirmer confirmations;
+    private final PlanCheck planCheck;
+    private final List<Watcher> watchers = new ArrayList<>();
+
+    /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
+    private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
+
+    RunHandler(
+            Term term,
+            AwakeClock clock,
+            VoterReconfigurer seats,
+            RunQueue queue,
+            Coordinators coordinators,
+            ReplicationCheck replicationCheck,
+            SaveConfirmer confirmations,
+            RunPorts ports) {
+        this.confirmations = confirmations;
+        this.planCheck = new PlanCheck(term, replicationCheck, ports);
+        this.replicationCheck = replicationCheck;
+        this.term = term;
+        this.clock = clock;
+        this.seats = seats;
+        this.queue = queue;
+        this.coordinators = coordinators;
+    }
+
+    /** @param afresh answers the request from the start, as is done after the check, during which much may have changed */
+    CompletableFuture<Reply> submit(Request.Submit submit, Supplier<CompletableFuture<Reply>> afresh) {
+        if (replicationCheck.awaitsMachines()) {
+            return CompletableFuture.completedFuture(
+                    new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
+        }
+        // A run that the ledger has stays accepted, whatever has become of its blobs.
+        if (term.ledger().runFor(submit.identity(), submit.origin()).isPresent()) {
+            return accept(submit, List.of());
+        }
+        List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
+                .filter(Origin::isKnown)
+                .toList();
+        if (wouldRun(submit) && !planCheck.hasPassed(submit.state())) {
+            return planCheck
+                    .vet(submit.state(), blobs)
+                    .thenCompose(refusal ->
+                            refusal.map(CompletableFuture::completedFuture).orElseGet(afresh))
+                    .exceptionallyCompose(RunHandler::explain);
+        }
+        submissions.values().removeIf(CompletableFuture::isDone);
+        return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
+    }
+
+    private static boolean wouldRun(Request.Submit submit) {
+        return submit.state().phase() == Phase.RUNNING && submit.origin().isOfThisBuild();
+    }
+
+    private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
+        return replicationCheck
+                .name(blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
+                .thenApply(ledger -> replyTo(
+                        submit,
+                        ledger.runFor(submit.identity(), submit.origin()).orElseThrow()))
+                .exceptionallyCompose(RunHandler::explain);
+    }
+
+    /** The run may be that of an earlier submission with the same key. */
+    private static Reply replyTo(Request.Submit submit, RunRecord run) {
+        Origin asked = submit.origin();
+        Origin known = run.origin();
+        boolean sameCode = known.codeSha256().equals(asked.codeSha256());
+        boolean sameInput = known.inputs().sha256().equals(asked.inputs().sha256());
+        return run.identity().equals(submit.identity()) || (sameCode && sameInput)
+                ? new Reply.Submitted(run.id())
+                : new Reply.KeyTaken(
+                        "the key " + asked.booking().key() + " belongs to run " + run.id() + ", which has another "
+                                + (sameCode ? "input" : "program") + "; give this run a key of its own");
+    }
+
+    private static CompletableFuture<Reply> explain(Throwable failure) {
+        if (failure.getCause() instanceof OversizedEntryException oversized) {
+            return CompletableFuture.completedFuture(new Reply.Refused("the submission " + oversized.getMessage()));
+        }
+        List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
+        return lacking.isEmpty()
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(new Reply.StoreAgain(lacking));
+    }
+
+    CompletableFuture<Reply> cancel(long run) {
+        return term.commit(new Entry.Advance(run, new RunCommand.Cancel()))
+                .thenApply(ledger -> ledger.run(run).isPresent() ? new Reply.Done() : noSuchRun(run));
+    }
+
+    CompletableFuture<Reply> watch(Request.Watch watch) {
+        return term.read().thenCompose(ledger -> {
+            Watcher watcher = new Watcher(watch, clock.millis() + watch.waitMillis(), new CompletableFuture<>());
+            if (!answer(watcher, ledger)) {
+                watchers.add(watcher);
+            }
+            return watcher.reply();
+        });
+    }
+
+    CompletableFuture<Reply> trace(long id) {
+        return term.read()
+                .thenApply(ledger -> ledger.run(id)
+                        .<Reply>map(run -> new Reply.Traced(run.state().trace()))
+                        .orElseGet(() -> noSuchRun(id)));
+    }
+
+    void tick(Ledger ledger) {
+        watchers.removeIf(watcher -> answer(watcher, ledger));
+    }
+
+    RunStatus status(RunRecord run, Ledger ledger) {
+        RunState state = run.state();
+
+        BlobRef outcome = state.outcome();
+        return new RunStatus(
+                run.id(),
+                run.identity(),
+                run.origin().withBlobs(ledger::locate),
+                ledger.locate(state.plan()),
+                state.phase(),
+                state.results().size(),
+                run.unconfirmed(),
+                state.recoveries(),
+                state.course().rollbacks(),
+                state.committedEpoch(),
+                run.isAdmitted() ? coordinators.progress(run.id()) : Progress.NONE,
+                run.isAdmitted() ? coordinators.holdup(run.id()) : "",
+                outcome == null ? null : ledger.locate(outcome),
+                state.error(),
+                IntStream.range(0, state.course().shards().size())
+                        .mapToObj(state::ownerOf)
+                        .toList(),
+                queue.placeOf(run, ledger),
+                run.ticket().attempt());
+    }
+
+    void close() {
+        watchers.forEach(watcher -> watcher.reply().complete(new Reply.Redirect(null)));
+    }
+
+    private boolean answer(Watcher watcher, Ledger ledger) {
+        Request.Watch watch = watcher.watch();
+        RunRecord run = ledger.run(watch.run()).orElse(null);
+        if (run == null) {
+            watcher.reply().complete(noSuchRun(watch.run()));
+            return true;
+        }
+        List<SavedResult> results = run.state().results();
+        if (run.isRunning() && results.size() <= watch.knownResults() && clock.millis() < watcher.untilMs()) {
+            return false;
+        }
+        List<SavedResult> news =
+                results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size()).stream()
+                        .limit(IndexUpdate.MOST_RESULTS)
+                        .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
+                        .toList();
+        var reply = new Reply.Watched(status(run, ledger), news, seats.addresses());
+        var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
+        return true;
+    }
+
+    private static Reply noSuchRun(long run) {
+        return Reply.Refused.noSuchRun(run);
+    }
+}

@@ -1,0 +1,162 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.store.Holders;
+import idem.cluster.store.ReplicationPolicy;
+import idem.engine.run.SavedResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Has the holders of results sync the fact that the ledger has recorded them, before any client is told so. A recovery then
+ * finds that fact beside the bytes, even if every voter has gone back to a backup, and need add nothing that may only have been
+ * stored.
+ *
+ * <p>It acts only when a client asks, and a new leader starts each run from its beginning. A disk that knows already writes
+ * nothing. A holder that is down or can't write is passed over, since reads must go on. Only the control thread may call it.
+ */
+final class SaveConfirmer {
+    /** Once a quorum has answered, the other holders have so long. One of them may be the only one that does not vote. */
+    private static final Duration GRACE = Duration.ofMillis(100);
+
+    private final Term term;
+    private final Holders holders;
+    private final CurrentPolicy policy;
+    private final Map<Long, Tally> byRun = new HashMap<>();
+
+    /** The runs that have been running in this term, until they have stopped and all their results are confirmed. */
+    private final Set<Long> growing = new LinkedHashSet<>();
+
+    private final Set<Round> rounds = new LinkedHashSet<>();
+
+    private record Waiter(int results, CompletableFuture<Void> confirmed) {}
+
+    private static final class Tally {
+        final List<Waiter> waiters = new ArrayList<>();
+        int confirmed;
+        boolean sending;
+    }
+
+    SaveConfirmer(Term term, Holders holders, CurrentPolicy policy) {
+        this.term = term;
+        this.holders = holders;
+        this.policy = policy;
+    }
+
+    void tick(Ledger ledger) {
+        ledger.running().forEach(run -> growing.add(run.id()));
+        List.copyOf(rounds).forEach(Round::judge);
+    }
+
+    /** Completes on the control thread, once a client may be told of all the results in this record. */
+    CompletableFuture<Void> of(RunRecord run) {
+        Tally tally = byRun.computeIfAbsent(run.id(), _ -> new Tally());
+        var waiter = new Waiter(run.state().results().size(), new CompletableFuture<>());
+        tally.waiters.add(waiter);
+        advance(run.id(), tally);
+        return waiter.confirmed;
+    }
+
+    /** Does the same for every run that has saved results in this term. */
+    CompletableFuture<Void> ofNewResults(Ledger ledger) {
+        return CompletableFuture.allOf(List.copyOf(growing).stream()
+                .flatMap(id -> ledger.run(id).stream())
+                .map(run -> of(run).thenRun(() -> growing.removeIf(id -> id == run.id() && !run.isRunning())))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void advance(long id, Tally tally) {
+        List<Waiter> served = tally.waiters.stream()
+                .filter(waiter -> waiter.results <= tally.confirmed)
+                .toList();
+        tally.waiters.removeAll(served);
+        if (!tally.waiters.isEmpty() && !tally.sending) {
+            Ledger ledger = term.ledger();
+            RunRecord run = ledger.run(id).orElseThrow();
+            int wanted = Math.max(run.state().results().size(), tally.waiters.getLast().results);
+            int end = Math.min(wanted, tally.confirmed + IndexUpdate.MOST_RESULTS);
+            tally.sending = true;
+            var _ = new Round(ledger, run, tally.confirmed, end)
+                    .ended.thenRunAsync(
+                            () -> {
+                                tally.sending = false;
+                                tally.confirmed = end;
+                                advance(id, tally);
+                            },
+                            term.loop());
+        }
+        served.forEach(waiter -> waiter.confirmed.complete(null));
+    }
+
+    /** Tells every live holder of any of some results about them all. */
+    private final class Round {
+        final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private final Set<List<Integer>> holderLists;
+        private final Set<Integer> awaited = new HashSet<>();
+        private final Set<Integer> synced = new HashSet<>();
+        private boolean inGrace;
+
+        Round(Ledger ledger, RunRecord run, int first, int end) {
+            List<SavedResult> all = run.state().results();
+            List<SavedResult> results = all.subList(Math.min(first, all.size()), Math.min(end, all.size())).stream()
+                    .filter(result -> !run.unconfirmed().contains(result.name()))
+                    .toList();
+            holderLists = results.stream()
+                    .map(result -> ledger.locate(result.blob()).holders())
+                    .collect(Collectors.toCollection(LinkedHashSet::new));
+            ReplicationPolicy now = policy.of(ledger.roster());
+            holderLists.stream()
+                    .flatMap(List::stream)
+                    .distinct()
+                    .filter(now::isLive)
+                    .forEach(disk -> tell(ledger.roster().disks().get(disk), run, results));
+            rounds.add(this);
+            judge();
+        }
+
+        private void tell(NodeRecord node, RunRecord run, List<SavedResult> results) {
+            awaited.add(node.disk());
+            var _ = holders.confirm(node.asDisk(), run.id(), run.identity(), results)
+                    .thenAcceptAsync(
+                            done -> {
+                                awaited.remove(node.disk());
+                                if (done) {
+                                    synced.add(node.disk());
+                                }
+                                judge();
+                            },
+                            term.loop());
+        }
+
+        private void judge() {
+            ReplicationPolicy now = policy.get();
+            if (awaited.stream().noneMatch(now::isLive)) {
+                end();
+            } else if (!inGrace
+                    && holderLists.stream()
+                            .allMatch(some -> now.quorum()
+                                    .isMetBy(some.stream()
+                                            .filter(synced::contains)
+                                            .toList()))) {
+                inGrace = true;
+                var _ = term.loop().after(GRACE, this::end);
+            }
+        }
+
+        private void end() {
+            rounds.remove(this);
+            ended.complete(null);
+        }
+    }
+}

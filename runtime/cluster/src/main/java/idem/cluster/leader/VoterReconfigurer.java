@@ -1,0 +1,419 @@
+package idem.cluster.leader;
+
+import idem.cluster.consensus.Quorum;
+import idem.cluster.consensus.VoterDisk;
+import idem.cluster.consensus.WatermarkStore;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.time.Tasks;
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.DistinctLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the control group at five serving seats on five machines, or as near as the cluster allows, one change at a time.
+ *
+ * <p>A dead seat with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
+ * a seat that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
+ */
+final class VoterReconfigurer {
+    /** How long a new leader waits for the node of a founding seat to join, before it counts that seat as lost. */
+    private static final long TIME_TO_JOIN_MS = 2_200;
+
+    /** Longer than the offer of a seat may take, since one that gets no answer fails by itself. */
+    private static final long ABANDON_AFTER_MS =
+            Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
+
+    /** A seat catches up in about a second. One whose disk hangs would still say that it serves. */
+    private static final long MOST_CATCH_UP_MS = 60_000;
+
+    /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
+    private static final long DEAD_AFTER_MS = 60_000;
+
+    private static final long FIRST_BACK_OFF_MS = 20_000;
+    private static final int MOST_DOUBLINGS = 5;
+
+    private static final Logger LOG = LoggerFactory.getLogger(VoterReconfigurer.class);
+
+    private final Term term;
+    private final CurrentPolicy policy;
+    private final VoterDisk disk;
+    private final WatermarkStore mark;
+    private final Calls calls;
+    private final AwakeClock clock;
+    /** What each seat's node last said of it. */
+    private final Map<VoterId, Boolean> serves = new HashMap<>();
+
+    private final Map<VoterId, Long> absentSinceMs = new HashMap<>();
+    /** The nodes that have refused a connection, and have not been heard from since. */
+    private final Set<Address> refusing = ConcurrentHashMap.newKeySet();
+    /** The seats whose folders have turned up at other addresses. */
+    private final Set<VoterId> moved = new HashSet<>();
+
+    private final DistinctLog log = new DistinctLog();
+    private final Set<Address> leaving = new HashSet<>();
+    private List<VoterId> seats;
+    private boolean changing;
+    private @Nullable VoterId offered;
+    private long offeredAtMs;
+    private long offeredServedAtMs;
+    private long retryAtMs;
+
+    VoterReconfigurer(
+            Term term, CurrentPolicy policy, VoterDisk disk, WatermarkStore mark, Calls calls, AwakeClock clock) {
+        this.policy = policy;
+        this.disk = disk;
+        this.mark = mark;
+        this.term = term;
+        this.calls = calls;
+        this.clock = clock;
+        this.seats = term.voter().seating().all();
+    }
+
+    List<Address> addresses() {
+        return seats.stream().map(VoterId::address).distinct().toList();
+    }
+
+    /** Says whether a node has a seat in a pair, which bears no loss, and neither does a change from or to one. */
+    boolean isNeededAt(Address node) {
+        VoterConfiguration seating = term.voter().seating();
+        return Stream.of(seating.seats(), seating.outgoing())
+                .anyMatch(list -> list.size() == 2
+                        && list.stream().anyMatch(seat -> seat.address().equals(node)));
+    }
+
+    /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
+    boolean isPartner(Address node) {
+        // The note of an offer may still be on its way to the disk.
+        boolean beingNoted = offered != null && offered.address().equals(node);
+        return term.voter().seating().all().size() == 1
+                && (beingNoted || disk.partner().filter(node::equals).isPresent());
+    }
+
+    Reply hear(Request.Seated report) {
+        heard(report.node(), report.serving());
+        refusing.remove(report.node());
+        seats.stream()
+                .filter(seat ->
+                        report.held().contains(seat.id()) && !seat.address().equals(report.node()))
+                .forEach(moved::add);
+        List<String> retired = retired(report.held());
+        return new Reply.Retired(retired, term.mark());
+    }
+
+    /** May be called from any thread. */
+    void refused(Address node) {
+        refusing.add(node);
+    }
+
+    private void heard(Address node, List<String> servingSeats) {
+        if (offered != null
+                && servingSeats.contains(offered.id())
+                && clock.millis() - offeredAtMs < MOST_CATCH_UP_MS - ABANDON_AFTER_MS) {
+            offeredServedAtMs = clock.millis();
+        }
+        for (VoterId seat : seats) {
+            if (seat.address().equals(node)) {
+                serves.put(seat, servingSeats.contains(seat.id()));
+            }
+        }
+    }
+
+    /** Gives up the seat at an address even if no spare can take it. */
+    void release(Address address) {
+        leaving.add(address);
+    }
+
+    boolean isSettled(Roster roster) {
+        return !changing
+                && term.voter().committedSeating().isPresent()
+                && seats.stream().allMatch(seat -> serves.containsKey(seat) && !isLost(seat, roster))
+                && seats.stream().noneMatch(seat -> isSurplus(seat, seats, roster))
+                && (seats.size() >= VoterId.MOST
+                        || spares(seats, roster).findAny().isEmpty());
+    }
+
+    /**
+     * Picks out the seats that can never vote again. One made in a later term is unknown here, not retired: this leader
+     * may have been deposed without knowing it.
+     */
+    private List<String> retired(List<String> held) {
+        return term.voter()
+                .committedSeating()
+                .map(seating -> held.stream()
+                        .filter(id -> VoterId.termOf(id) <= term.leader().term())
+                        .filter(id -> offered == null || !offered.id().equals(id))
+                        .filter(id -> seating.seats().stream()
+                                .noneMatch(seat -> seat.id().equals(id)))
+                        .toList())
+                .orElse(List.of());
+    }
+
+    void tick(Roster roster) {
+        seats = term.voter().seating().all();
+        abandonDeadOffer(roster);
+        absentSinceMs.keySet().removeIf(seat -> !seats.contains(seat) || isLive(seat, roster));
+        seats.stream()
+                .filter(seat -> !isLive(seat, roster))
+                .forEach(seat -> absentSinceMs.putIfAbsent(seat, clock.millis()));
+        if (changing
+                || roster.lineage().forkedAt() != null
+                || clock.millis() < retryAtMs
+                || term.voter().committedSeating().isEmpty()) {
+            return;
+        }
+        List<VoterId> lost = seats.stream().filter(seat -> isLost(seat, roster)).toList();
+        List<VoterId> serving =
+                seats.stream().filter(seat -> !lost.contains(seat)).toList();
+        VoterId own = term.voter().seat();
+        List<VoterId> others =
+                serving.stream().filter(seat -> !seat.equals(own)).toList();
+        Optional<VoterId> heir = others.stream()
+                .filter(seat -> serves.containsKey(seat) && !isDraining(seat, roster))
+                .findAny();
+        if (isDraining(own, roster) && heir.isPresent()) {
+            changing = true;
+            var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
+            return;
+        }
+        VoterId out = Stream.concat(lost.stream(), others.stream().filter(seat -> isMisplaced(seat, serving, roster)))
+                .findFirst()
+                .orElse(null);
+        Optional<NodeRecord> spare =
+                out != null || seats.size() < VoterId.MOST ? spare(serving, roster) : Optional.empty();
+        // With no spare, a draining node has a new seat in place of one that has closed.
+        Optional<NodeRecord> taker = spare.or(() -> lost.stream()
+                .filter(seat -> !isLeaving(seat, roster) && !isSurplus(seat, serving, roster))
+                .flatMap(seat -> roster.at(seat.address()).stream())
+                .filter(node -> node.isLive() && hasWaited(node))
+                .findFirst());
+        if (taker.isPresent()) {
+            // A node that has lost a seat takes the new one in that seat's place, not beside it.
+            Address address = taker.get().address();
+            // An even group is the better for one more seat, and a silent one may yet wake.
+            boolean grows = seats.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
+            VoterId replaced = lost.stream()
+                    .filter(seat -> seat.address().equals(address))
+                    .findAny()
+                    .orElse(grows ? null : out);
+            change(
+                    replaced,
+                    VoterId.create(term.leader().term(), address, term.loop().random()),
+                    serving);
+        } else if (seats.size() == 1) {
+            forgetPartner();
+        } else {
+            Stream.concat(lost.stream(), others.stream())
+                    .filter(seat -> isLeaving(seat, roster)
+                            || isSurplus(seat, serving, roster)
+                            || (seats.size() % 2 == 1 && isDead(seat)))
+                    .findFirst()
+                    .ifPresent(seat -> change(seat, null, serving));
+        }
+    }
+
+    /**
+     * Ratis gives up on a new seat that has died only when it is idle, and allows no other change until then. Stepping
+     * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
+     */
+    private void abandonDeadOffer(Roster roster) {
+        if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS, offered)) {
+            LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
+            offeredServedAtMs = clock.millis();
+            var _ = term.loop()
+                    .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), Timeouts.ANSWER)
+                    .whenComplete((_, _) -> {
+                        var _ = term.voter().handOver(null);
+                    });
+        }
+    }
+
+    private CompletableFuture<?> countForfeits(VoterId seat, Roster roster, IntUnaryOperator count) {
+        NodeRecord node = roster.at(seat.address()).orElse(null);
+        return node == null || count.applyAsInt(node.forfeits()) == node.forfeits()
+                ? CompletableFuture.completedFuture(null)
+                : term.commit(new Entry.Forfeit(node.disk(), count.applyAsInt(node.forfeits())));
+    }
+
+    private static boolean isDraining(VoterId seat, Roster roster) {
+        return roster.at(seat.address()).filter(NodeRecord::draining).isPresent();
+    }
+
+    private static boolean isLive(VoterId seat, Roster roster) {
+        return roster.at(seat.address()).filter(NodeRecord::isLive).isPresent();
+    }
+
+    private boolean isLost(VoterId seat, Roster roster) {
+        boolean absent = roster.at(seat.address())
+                .map(node -> !node.isLive())
+                .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, seat) || hasLeft(seat, roster));
+        return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
+    }
+
+    private boolean isDead(VoterId seat) {
+        Long sinceMs = absentSinceMs.get(seat);
+        return sinceMs != null && (refusing.contains(seat.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
+    }
+
+    private boolean isMisplaced(VoterId seat, List<VoterId> serving, Roster roster) {
+        return isDraining(seat, roster) || isSurplus(seat, serving, roster);
+    }
+
+    private boolean isSurplus(VoterId seat, List<VoterId> serving, Roster roster) {
+        List<VoterId> others =
+                serving.stream().filter(other -> !other.equals(seat)).toList();
+        return roster.at(seat.address())
+                .filter(node -> policy.of(roster).isSurplusSeat(node.disk(), disksOf(others, roster)))
+                .isPresent();
+    }
+
+    private boolean isLeaving(VoterId seat, Roster roster) {
+        return roster.at(seat.address())
+                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(seat.address()))
+                .orElseGet(() -> hasLeft(seat, roster));
+    }
+
+    /**
+     * Says, of a seat with no node at its address, whether that was removed or has moved. If not, it has yet to join, as a
+     * founder may, and one of a pair that took its seat on moving there.
+     */
+    private boolean hasLeft(VoterId seat, Roster roster) {
+        return (VoterId.termOf(seat.id()) > 0 && seats.size() > 2)
+                || moved.contains(seat)
+                || roster.disks().stream().anyMatch(node -> node.address().equals(seat.address()));
+    }
+
+    /** Draws at random, so that one node that can't take a seat does not hold the group up. */
+    private Optional<NodeRecord> spare(List<VoterId> serving, Roster roster) {
+        List<NodeRecord> spares =
+                spares(serving, roster).filter(this::hasWaited).toList();
+        return spares.isEmpty()
+                ? Optional.empty()
+                : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
+    }
+
+    private Stream<NodeRecord> spares(List<VoterId> serving, Roster roster) {
+        return policy.of(roster)
+                .spares(disksOf(serving, roster), seats.size())
+                .map(spare -> roster.disks().get(spare.id()));
+    }
+
+    /** A forfeit ends a term, so the wait is counted from the start of this one. */
+    private boolean hasWaited(NodeRecord spare) {
+        return spare.forfeits() == 0
+                || clock.millis() >= FIRST_BACK_OFF_MS << Math.min(spare.forfeits() - 1, MOST_DOUBLINGS);
+    }
+
+    private static List<Integer> disksOf(List<VoterId> seats, Roster roster) {
+        return seats.stream()
+                .flatMap(seat -> roster.at(seat.address()).stream())
+                .map(NodeRecord::disk)
+                .toList();
+    }
+
+    /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. */
+    private void change(@Nullable VoterId out, @Nullable VoterId in, List<VoterId> serving) {
+        List<VoterId> next = new ArrayList<>(seats);
+        next.remove(out);
+        Optional.ofNullable(in).ifPresent(next::add);
+        long working = next.stream()
+                .filter(seat -> seat.equals(in)
+                        || seat.equals(term.voter().seat())
+                        || (serving.contains(seat) && serves.containsKey(seat)))
+                .count();
+        if (working <= next.size() / 2) {
+            return;
+        }
+        // The roster may not know yet of a node that has just died.
+        CompletableFuture<?> taken = in == null
+                ? Quorum.backs(term.voter(), term.leader().term(), new VoterConfiguration(next, List.of()), calls)
+                : offer(in);
+        changing = true;
+        offered = in;
+        offeredAtMs = clock.millis();
+        offeredServedAtMs = offeredAtMs;
+        var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.loop())
+                .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());
+    }
+
+    private CompletableFuture<?> offer(VoterId seat) {
+        CompletableFuture<?> noted =
+                seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> taken =
+                noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        if (!addresses().contains(seat.address())) {
+            taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
+        }
+        // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
+        // seat.
+        return seats.size() == 2
+                ? taken.thenComposeAsync(
+                        _ -> Quorum.confirmsLeader(term.voter(), term.leader().term(), calls), term.loop())
+                : taken;
+    }
+
+    private void forgetPartner() {
+        if (disk.partner().isPresent()) {
+            changing = true;
+            var _ = keepPartner(null).whenCompleteAsync((_, _) -> pause(), term.loop());
+        }
+    }
+
+    private CompletableFuture<?> keepPartner(@Nullable Address partner) {
+        return Tasks.call(
+                () -> {
+                    try {
+                        disk.keepPartner(partner);
+                    } catch (IOException e) {
+                        throw new IOException(
+                                "a lone voter notes its partner in the cluster's folder, so let it write there: " + e,
+                                e);
+                    }
+                    return true;
+                },
+                disk.io());
+    }
+
+    private void changed(List<VoterId> next, @Nullable Throwable failure) {
+        if (failure == null && offered != null) {
+            var _ = countForfeits(offered, term.ledger().roster(), _ -> 0);
+        }
+        changing = false;
+        offered = null;
+        if (failure != null) {
+            pause();
+            List<Address> addresses = next.stream().map(VoterId::address).toList();
+            log.report("could not make " + addresses + " the voters: " + failure);
+        }
+    }
+
+    private long stretched(long usualMs, VoterId awaited) {
+        return usualMs + calls.allowance(awaited.address()).toMillis();
+    }
+
+    private void pause() {
+        changing = false;
+        retryAtMs = clock.millis() + Timeouts.RETRY.toMillis();
+    }
+}

@@ -1,0 +1,46 @@
+package idem.cluster.ledger;
+
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * How much a disk knows of a run. A sound control group never knows less.
+ *
+ * @param number the run's, or {@link RunListing#NO_NUMBER}
+ * @param results how many are confirmed
+ * @param outOfTurn the names of those that were confirmed without all that came before them, of which a count says nothing
+ * @param stopped whether its end is known, with every result up to it
+ * @param unconfirmed the names of the other results of which the disk has a copy
+ * @param disputed likewise, for those that a recovery has left out
+ */
+public record IndexProgress(
+        long number,
+        int results,
+        Set<String> outOfTurn,
+        boolean stopped,
+        Set<String> unconfirmed,
+        Set<String> disputed) {
+    /** A run whose end is not known is given its unconfirmed results too, marked as such. */
+    public boolean exceeds(RunRecord run) {
+        return surelyExceeds(run)
+                || (run.cutShort() && lacksAny(run, unconfirmed))
+                || (run.state().phase() != Phase.FINISHED && lacksAny(run, disputed));
+    }
+
+    /** Counts only what is confirmed, of which other disks may have copies that they can't name. */
+    public boolean surelyExceeds(RunRecord run) {
+        return results > run.state().results().size() - run.unconfirmed().size()
+                || lacksAny(run, outOfTurn)
+                || (stopped && ((run.isRunning() && !run.recomputing()) || run.cutShort()));
+    }
+
+    private static boolean lacksAny(RunRecord run, Set<String> names) {
+        return !names.isEmpty()
+                && !run.state().results().stream()
+                        .map(SavedResult::name)
+                        .collect(Collectors.toSet())
+                        .containsAll(names);
+    }
+}

@@ -1,0 +1,80 @@
+package idem.cluster.ledger;
+
+import idem.cluster.transport.Address;
+import idem.verifier.stored.Tag;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leaders that wrote a ledger. Two histories count through the same terms and versions, but not the same draws.
+ *
+ * @param recovered where the latest recovery ended
+ * @param forkedAt a node whose disk was told of entries that this history lacks, once one has been met
+ */
+public record LeaderHistory(
+        @Tag(1) List<Reign> reigns,
+        @Tag(2) Point recovered,
+        @Tag(3) @Nullable Address forkedAt) {
+    static final LeaderHistory EMPTY = new LeaderHistory(List.of(), Point.START, null);
+
+    /**
+     * One leader's entries.
+     *
+     * @param draw is random
+     * @param firstVersion of the ledger that it wrote
+     */
+    public record Reign(@Tag(1) long draw, @Tag(2) long firstVersion) {}
+
+    /** A version of the ledger, and the draw of the leader that wrote it. */
+    public record Point(@Tag(1) long draw, @Tag(2) long version) {
+        public static final Point START = new Point(0, 0);
+    }
+
+    /** Returns the draw of the latest leader, or 0 if there has been none. */
+    public long latestDraw() {
+        return reigns.isEmpty() ? 0 : reigns.getLast().draw();
+    }
+
+    public Set<Long> draws() {
+        return reigns.stream().map(Reign::draw).collect(Collectors.toSet());
+    }
+
+    /** Says whether the ledger, which is now at {@code latestVersion}, passed through a version under that leader. */
+    public boolean includes(long draw, long version, long latestVersion) {
+        long last = latestVersion;
+        for (Reign reign : reigns.reversed()) {
+            if (reign.draw() == draw) {
+                return version <= last;
+            }
+            last = reign.firstVersion() - 1;
+        }
+        return draw == 0;
+    }
+
+    /** Returns a lineage that knows only the latest few leaders. */
+    public LeaderHistory latest(int count) {
+        return new LeaderHistory(
+                List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())), recovered, forkedAt);
+    }
+
+    LeaderHistory begin(long draw, long version) {
+        return draw == latestDraw()
+                ? this
+                : new LeaderHistory(
+                        Stream.concat(reigns.stream(), Stream.of(new Reign(draw, version)))
+                                .toList(),
+                        recovered,
+                        forkedAt);
+    }
+
+    LeaderHistory recover(long version) {
+        return new LeaderHistory(reigns, new Point(latestDraw(), version), forkedAt);
+    }
+
+    LeaderHistory fork(Address node) {
+        return new LeaderHistory(reigns, recovered, node);
+    }
+}

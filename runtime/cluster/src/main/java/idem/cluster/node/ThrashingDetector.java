@@ -1,0 +1,82 @@
+package idem.cluster.node;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Tells when the heap has stayed full, and the process has done little but collect, for longer than the {@link
+ * MemoryGuard} needs. The JVM goes on like that for as long as each collection frees a few bytes. Once it has been made,
+ * this allocates nothing.
+ */
+final class ThrashingDetector {
+    private static final double FULL = 0.6;
+    private static final double COLLECTING = 0.8;
+    private static final long WINDOW_MS = 15_000;
+
+    /** One collection of a large heap can last a whole window. */
+    private static final int LEAST_COLLECTIONS = 5;
+
+    /** A concurrent collector also reports its cycles, during which the program runs. */
+    private final GarbageCollectorMXBean[] pauses = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .toArray(GarbageCollectorMXBean[]::new);
+
+    private final LongSupplier nanoClock;
+    private long sinceNs;
+    private long collectionsThen;
+    private long pausedMsThen;
+
+    ThrashingDetector(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        beginWindow();
+        // Linking a call allocates, so each is made once now.
+        var _ = tick() || hasLasted();
+    }
+
+    /** Says whether the process is thrashing just now. */
+    boolean tick() {
+        boolean thrashes = isFull() && pausedMs() - pausedMsThen > COLLECTING * elapsedMs();
+        if (!thrashes) {
+            beginWindow();
+        }
+        return thrashes;
+    }
+
+    /** Says whether it has done so for too long. */
+    boolean hasLasted() {
+        return elapsedMs() >= WINDOW_MS && collections() - collectionsThen >= LEAST_COLLECTIONS;
+    }
+
+    private long elapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - sinceNs);
+    }
+
+    private static boolean isFull() {
+        Runtime runtime = Runtime.getRuntime();
+        return runtime.totalMemory() - runtime.freeMemory() >= FULL * runtime.maxMemory();
+    }
+
+    private void beginWindow() {
+        sinceNs = nanoClock.getAsLong();
+        collectionsThen = collections();
+        pausedMsThen = pausedMs();
+    }
+
+    private long collections() {
+        long count = 0;
+        for (GarbageCollectorMXBean collector : pauses) {
+            count += collector.getCollectionCount();
+        }
+        return count;
+    }
+
+    private long pausedMs() {
+        long millis = 0;
+        for (GarbageCollectorMXBean collector : pauses) {
+            millis += collector.getCollectionTime();
+        }
+        return millis;
+    }
+}

@@ -1,0 +1,59 @@
+package idem.cluster.protocol;
+
+import idem.cluster.ledger.LeaderHistory;
+import idem.cluster.ledger.Ledger;
+import idem.verifier.stored.Tag;
+import java.util.Set;
+
+/**
+ * How far a disk has been told that the control group has committed. It outlives the disk's seats, and never goes back.
+ *
+ * @param draw names the leader that wrote {@code version} of the ledger; see {@link LeaderHistory}
+ * @param recovered where the latest recovery before that version ended
+ */
+public record CommitWatermark(
+        @Tag(1) LogPosition log,
+        @Tag(2) long draw,
+        @Tag(3) long version,
+        @Tag(4) LeaderHistory.Point recovered) {
+    public static final CommitWatermark NONE = new CommitWatermark(LogPosition.EMPTY, 0, 0, LeaderHistory.Point.START);
+
+    public static CommitWatermark of(LogPosition applied, Ledger ledger) {
+        LeaderHistory lineage = ledger.roster().lineage();
+        return new CommitWatermark(applied, lineage.latestDraw(), ledger.version(), lineage.recovered());
+    }
+
+    /** Says whether a history is known to lack a leader, given the draws of all its leaders, or none if they are not known. */
+    public static boolean isLacking(long draw, Set<Long> draws) {
+        return draw != 0 && !draws.isEmpty() && !draws.contains(draw);
+    }
+
+    public boolean isIn(Ledger ledger) {
+        return ledger.roster().lineage().includes(draw, version, ledger.version());
+    }
+
+    /**
+     * Says, of a mark that a ledger lacks, whether that ledger is sure to have been recovered since their histories parted.
+     *
+     * @param draws of all the leaders up to this mark, or none if they are not known
+     */
+    public boolean isSupersededBy(Ledger ledger, Set<Long> draws) {
+        LeaderHistory lineage = ledger.roster().lineage();
+        LeaderHistory.Point latest = lineage.recovered();
+        // Had they shared that recovery, this mark's would be the same, or a later one that the ledger lacks.
+        return !recovered.equals(latest)
+                && (recovered.version() <= latest.version() || isLacking(latest.draw(), draws));
+    }
+
+    /** Says whether this mark has gone past the end of another's latest recovery, and knows nothing of it. */
+    public boolean isSupersededBy(CommitWatermark other) {
+        return recovered.version() < other.recovered.version()
+                && (version >= other.recovered.version() || log.term() > other.log.term());
+    }
+
+    /** Both must be of one history. */
+    public CommitWatermark max(CommitWatermark other) {
+        CommitWatermark later = other.version > version ? other : this;
+        return new CommitWatermark(LogPosition.max(log, other.log), later.draw, later.version, later.recovered);
+    }
+}

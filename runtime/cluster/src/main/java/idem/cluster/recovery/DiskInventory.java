@@ -1,0 +1,66 @@
+package idem.cluster.recovery;
+
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.DiskContents;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Adds up what some disks hold. */
+public final class DiskInventory {
+    private final Map<String, List<Integer>> holders = new HashMap<>();
+    private List<RunListing> runs = List.of();
+
+    /** Takes in one disk, which the results will name by the given number. */
+    public void add(int disk, DiskContents contents) {
+        contents.copies()
+                .forEach(sha256 ->
+                        holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
+        runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
+    }
+
+    /** Lists the blobs that some run names, and for which a disk has a file. */
+    List<BlobRef> namedIn(DiskContents disk) {
+        Map<String, BlobRef> named = new LinkedHashMap<>();
+        runs.stream()
+                .flatMap(RunListing::blobs)
+                .filter(blob -> disk.copies().contains(blob.sha256()))
+                .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
+        return List.copyOf(named.values());
+    }
+
+    /** Takes back one copy that a disk was thought to have. */
+    void discard(int disk, String sha256) {
+        holders.getOrDefault(sha256, new ArrayList<>()).remove(Integer.valueOf(disk));
+    }
+
+    /** Lists the runs by number. */
+    public List<FoundRun> runs() {
+        return runs.stream().map(run -> judge(run.withBlobs(this::locate))).toList();
+    }
+
+    private BlobRef locate(BlobRef blob) {
+        return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
+    }
+
+    private static FoundRun judge(RunListing run) {
+        List<SavedResult> all = run.results();
+        Map<String, Long> hashes =
+                all.stream().collect(Collectors.groupingBy(SavedResult::name, Collectors.counting()));
+        Predicate<SavedResult> agreed = result -> hashes.getOrDefault(result.name(), 0L) == 1;
+        Predicate<SavedResult> atHand =
+                agreed.and(result -> !result.blob().holders().isEmpty());
+        return new FoundRun(
+                run.withResults(
+                        run.confirmed().stream().filter(agreed).toList(),
+                        run.unconfirmed().stream().filter(atHand).toList()),
+                all.stream().filter(agreed.negate()).toList());
+    }
+}

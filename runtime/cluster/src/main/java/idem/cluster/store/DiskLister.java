@@ -1,0 +1,92 @@
+package idem.cluster.store;
+
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.DistinctLog;
+import idem.engine.ports.BlobRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Has the live disks list what they hold, a few at a time and page by page. Only its loop may call it. */
+final class DiskLister {
+    /** How long a round waits for the surveys that it began. One that takes longer goes on, and is left to a later round. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private static final long REST_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final int PER_ROUND = 8;
+
+    /**
+     * All that one disk held.
+     *
+     * @param wantedBefore the blobs that were wanted when it began, by their hashes
+     */
+    record Survey(Disk disk, long begunNs, Map<String, BlobRef> wantedBefore, List<BlobAnswer.Stock> pages) {}
+
+    private final Disks disks;
+    private final Operation<?> life;
+    private final DistinctLog log = new DistinctLog();
+    private final Map<Integer, Long> endedNs = new HashMap<>();
+    private final Set<Integer> underWay = new HashSet<>();
+    private final List<Survey> whole = new ArrayList<>();
+
+    DiskLister(Disks disks, Operation<?> life) {
+        this.disks = disks;
+        this.life = life;
+    }
+
+    /** Begins the surveys that are due, and soon yields all that have ended since the last call. */
+    CompletableFuture<List<Survey>> next(Map<String, BlobRef> wanted) {
+        long nowNs = disks.loop().nanoTime();
+        Function<Disk, Long> ageNs = disk -> nowNs - endedNs.getOrDefault(disk.id(), nowNs - Long.MAX_VALUE);
+        List<Disk> due = disks.directory().live().stream()
+                .filter(disk -> !underWay.contains(disk.id()) && ageNs.apply(disk) > REST_NS)
+                .sorted(Comparator.comparing(ageNs).reversed())
+                .limit(PER_ROUND)
+                .toList();
+        due.forEach(disk -> underWay.add(disk.id()));
+        CompletableFuture<?>[] begun = due.stream()
+                .map(disk -> listAfter("", new Survey(disk, nowNs, wanted, new ArrayList<>())))
+                .toArray(CompletableFuture<?>[]::new);
+        return disks.loop()
+                .limit(CompletableFuture.allOf(begun), PATIENCE)
+                .handleAsync((_, _) -> takeWhole(), disks.loop());
+    }
+
+    private CompletableFuture<Void> listAfter(String hash, Survey survey) {
+        Disk disk = survey.disk();
+        return disks.ask(disk, new BlobRequest.Survey(hash), Timeouts.SLOW_ANSWER)
+                .thenComposeAsync(
+                        answer -> {
+                            if (answer instanceof BlobAnswer.Stock page) {
+                                survey.pages().add(page);
+                                String last = page.last();
+                                if (last == null) {
+                                    whole.add(survey);
+                                } else if (!life.result.isDone()) {
+                                    return listAfter(last, survey);
+                                }
+                            } else {
+                                log.report("the disk at " + disk.address()
+                                        + " did not list its blobs, and will be asked again");
+                            }
+                            underWay.remove(disk.id());
+                            endedNs.put(disk.id(), disks.loop().nanoTime());
+                            return CompletableFuture.completedFuture(null);
+                        },
+                        disks.loop());
+    }
+
+    private List<Survey> takeWhole() {
+        List<Survey> taken = List.copyOf(whole);
+        whole.clear();
+        return taken;
+    }
+}

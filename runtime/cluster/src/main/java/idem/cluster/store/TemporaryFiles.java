@@ -1,0 +1,141 @@
+package idem.cluster.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that uploads are being written to. It is thread-safe, and blocks on the disk.
+ *
+ * <p>Every epoch stores about as many layers as it drops, and making a file can cost more than filling it. So the files
+ * of small layers that were dropped are written over.
+ */
+final class TemporaryFiles {
+    private static final long MOST_SPARE_BYTES = 2L * BlobRequest.PIECE_BYTES;
+    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
+
+    private final Path folder;
+    private final LongSupplier nanoClock;
+    private final Map<Long, Draft> byUpload = new ConcurrentHashMap<>();
+    private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
+    private final AtomicLong names = new AtomicLong();
+
+    /** Takes a folder that is empty. */
+    TemporaryFiles(Path folder, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        this.folder = folder;
+    }
+
+    /** Writes a piece. After the last one it returns the file, which is synced and is then the caller's. */
+    @Nullable
+    Path write(BlobRequest.Write write) throws IOException {
+        if (Content.checksum(write.piece()) != write.checksum()) {
+            throw new IllegalStateException("a piece of blob " + write.sha256() + " was damaged on its way");
+        }
+        if (folder.toFile().getUsableSpace() < write.size() - write.offset() + BlobStore.HEADROOM_BYTES) {
+            Draft begun = byUpload.get(write.upload());
+            if (begun != null) {
+                begun.drop();
+            }
+            dropSpares();
+            throw new IOException("the disk of " + folder + " is full");
+        }
+        return byUpload.computeIfAbsent(write.upload(), Draft::new).write(write);
+    }
+
+    /** Takes over a file that is no longer needed. */
+    void recycle(Path file) throws IOException {
+        long bytes = file.toFile().length();
+        if (bytes == 0 || bytes > MOST_SPARE_BYTES) {
+            Files.deleteIfExists(file);
+        } else {
+            spares.add(Files.move(file, newName(), StandardCopyOption.ATOMIC_MOVE));
+        }
+    }
+
+    void dropSpares() throws IOException {
+        for (Path spare = spares.poll(); spare != null; spare = spares.poll()) {
+            Files.deleteIfExists(spare);
+        }
+    }
+
+    void dropAbandoned() throws IOException {
+        for (Draft draft : List.copyOf(byUpload.values())) {
+            draft.dropIfAbandoned();
+        }
+    }
+
+    private Path newName() {
+        return folder.resolve(Long.toString(names.incrementAndGet()));
+    }
+
+    private final class Draft {
+        private final long upload;
+        private final Path path;
+        private long writtenBytes;
+        private long writtenNs = nanoClock.getAsLong();
+        private boolean ended;
+
+        Draft(long upload) {
+            this.upload = upload;
+            Path spare = spares.poll();
+            path = spare == null ? newName() : spare;
+        }
+
+        /** Losing track of an upload, as a restart does, is not the disk's fault: the sender begins it again. */
+        synchronized @Nullable Path write(BlobRequest.Write write) throws IOException {
+            if (ended || write.offset() > writtenBytes) {
+                drop();
+                throw new IllegalStateException("a piece of blob " + write.sha256() + " came out of turn");
+            }
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                if (file.length() < writtenBytes) {
+                    throw new IOException(path + " was cut short while it was being written");
+                }
+                file.seek(write.offset());
+                file.write(write.piece());
+                writtenBytes = Math.max(writtenBytes, (long) write.offset() + write.piece().length);
+                writtenNs = nanoClock.getAsLong();
+                if (writtenBytes < write.size()) {
+                    return null;
+                }
+                file.setLength(write.size());
+                file.getFD().sync();
+            } catch (IOException e) {
+                drop();
+                throw e;
+            }
+            end();
+            return path;
+        }
+
+        synchronized void dropIfAbandoned() throws IOException {
+            if (nanoClock.getAsLong() - writtenNs > ABANDONED_AFTER.toNanos()) {
+                drop();
+            }
+        }
+
+        synchronized void drop() throws IOException {
+            if (!ended) {
+                end();
+                Files.deleteIfExists(path);
+            }
+        }
+
+        private void end() {
+            ended = true;
+            byUpload.remove(upload);
+        }
+    }
+}

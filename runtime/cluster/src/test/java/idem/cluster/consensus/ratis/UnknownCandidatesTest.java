@@ -1,0 +1,56 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.protocol.Request;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real seat is asked for its vote by seats that its own log does not name. */
+class UnknownCandidatesTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void ratisRefusesACandidateThatIsOnlyOnItsWayIn() throws IOException {
+        try (var seat = new LoneFollower(folder, false, () -> {})) {
+            assertThat(seat.votesFor(2, 2)).isFalse();
+        }
+    }
+
+    @Test
+    void anEstablishedOneGetsTheVoteOnceInATermAndEarlierLeadersAreThenRefused() throws IOException {
+        try (var seat = new LoneFollower(folder, false, () -> {})) {
+            assertThat(votesForEstablished(seat, 2, 2)).isTrue();
+            assertThat(votesForEstablished(seat, 1, 2)).isFalse();
+            assertThat(seat.append(1).join()).isFalse();
+            assertThat(seat.append(2).join()).isTrue();
+        }
+    }
+
+    @Test
+    void notIfItsLogIsBehind() throws IOException {
+        try (var seat = new LoneFollower(folder, false, () -> {})) {
+            assertThat(seat.append(3).join()).isTrue();
+            assertThat(votesForEstablished(seat, 2, 4)).isFalse();
+        }
+    }
+
+    /** A candidate that has committed anything would not count the vote. */
+    @Test
+    void aVoteDoesNotOwnToAnEmptyLog() throws IOException {
+        try (var seat = new LoneFollower(folder)) {
+            var answer = seat.answer(2, 2, Request.Raft.Kind.VOTE_FOR_ESTABLISHED);
+            assertThat(answer.getServerReply().getSuccess()).isTrue();
+            assertThat(answer.hasLastEntry()).isFalse();
+        }
+    }
+
+    private static boolean votesForEstablished(LoneFollower seat, int candidate, int term) throws IOException {
+        return seat.answer(candidate, term, Request.Raft.Kind.VOTE_FOR_ESTABLISHED)
+                .getServerReply()
+                .getSuccess();
+    }
+}

@@ -1,0 +1,41 @@
+package idem.cluster.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.transport.Address;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BaselineProbesTest {
+    private static final List<NodeRecord> LIVE = IntStream.range(0, 64)
+            .mapToObj(node -> new NodeRecord(
+                    node,
+                    node,
+                    node,
+                    new NodeIdentity(node, "", Address.loopback(1000 + node), "", 1),
+                    NodeState.LIVE,
+                    false,
+                    0,
+                    DiskReconciliation.OPEN,
+                    0))
+            .toList();
+
+    @ParameterizedTest
+    @CsvSource({"5, 25", "4, 750", "0, 750"})
+    void theTimeThatItTakesToAccuseNodesCountsOnlyIfTheyAreNoMinority(int answering, long usualDelayMs) {
+        var baselineProbes = new BaselineProbes();
+        List<NodeRecord> called = baselineProbes.begin(LIVE, _ -> true, 0, 0);
+        assertThat(called).hasSize(8);
+        for (int i = 0; i < called.size(); i++) {
+            baselineProbes.strikeOff(called.get(i).node(), i < answering, i < answering ? 25 : 750);
+        }
+
+        assertThat(baselineProbes.usualDelayMs(800)).isEqualTo(usualDelayMs);
+    }
+}

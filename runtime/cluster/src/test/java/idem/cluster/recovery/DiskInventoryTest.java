@@ -1,0 +1,89 @@
+package idem.cluster.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.DiskContents;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class DiskInventoryTest {
+    private static final RunListing.Stop CANCELLED = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
+
+    private final DiskInventory findings = new DiskInventory();
+
+    @Test
+    void aNameWithTwoHashesIsLeftOutUnlessOnlyOneWasConfirmed() {
+        add(0, run("a", null, List.of(result("sure", "1")), List.of(result("torn", "2"))), "1", "2");
+        add(1, run("a", null, List.of(), List.of(result("sure", "3"), result("torn", "4"))), "3", "4");
+
+        FoundRun found = findings.runs().getFirst();
+        assertThat(found.listing().results()).containsExactly(result("sure", "1", 0));
+        assertThat(found.disputed()).containsExactly(result("torn", "2", 0), result("torn", "4", 1));
+    }
+
+    @Test
+    void whatAStoppedRunStoredButNeverSavedIsNoResult() {
+        add(0, run("a", null, List.of(), List.of(result("saved", "1"), result("late", "2"))), "1", "2");
+        assertThat(findings.runs().getFirst().listing().unconfirmed()).hasSize(2);
+
+        add(1, run("a", CANCELLED, List.of(result("saved", "1")), List.of()));
+        assertThat(findings.runs().getFirst().listing().results()).containsExactly(result("saved", "1", 0));
+        assertThat(findings.runs().getFirst().isWhole()).isTrue();
+    }
+
+    /** Whichever history the second disk is of, no client there was told of a result that it has not confirmed. */
+    @Test
+    void anEndRulesOutWhatWasOnlyStoredButNotWhatAnotherHistorySaved() {
+        add(0, run("a", CANCELLED, List.of(result("saved", "1")), List.of()), "1");
+        add(1, run("a", null, List.of(), List.of(result("late", "2"))), "2");
+        assertThat(findings.runs().getFirst().listing().results()).containsExactly(result("saved", "1", 0));
+
+        add(2, run("a", null, List.of(result("last", "3")), List.of()), "3");
+        assertThat(findings.runs().getFirst().listing().results())
+                .containsExactly(result("saved", "1", 0), result("last", "3", 2));
+    }
+
+    @Test
+    void aSavedResultWithNoCopyIsMissing() {
+        add(0, run("a", CANCELLED, List.of(result("saved", "1")), List.of()));
+
+        assertThat(findings.runs().getFirst().missing()).containsExactly(result("saved", "1"));
+    }
+
+    @Test
+    void theLedgerKeepsASavedResultWhateverIsFoundAndGivesATakenNumberToNoOtherRun() {
+        Ledger ledger = Stream.of(
+                        run("a", CANCELLED, List.of(result("saved", "1")), List.of()),
+                        run("a", null, List.of(result("saved", "2")), List.of(result("late", "3"))),
+                        run("b", null, List.of(), List.of(result("other", "4"))))
+                .reduce(Ledger.EMPTY, (before, run) -> before.apply(new Entry.Restore(run)), (one, _) -> one);
+
+        assertThat(ledger.run(7).orElseThrow().state().results()).containsExactly(result("saved", "1"));
+        assertThat(ledger.run(8).orElseThrow().unconfirmed()).containsExactly("other");
+    }
+
+    private void add(int disk, RunListing run, String... copies) {
+        findings.add(disk, new DiskContents(List.of(run), Set.of(copies), List.of()));
+    }
+
+    private static RunListing run(
+            String identity,
+            RunListing.@Nullable Stop stop,
+            List<SavedResult> confirmed,
+            List<SavedResult> unconfirmed) {
+        return new RunListing(7, identity, null, stop, confirmed, unconfirmed);
+    }
+
+    private static SavedResult result(String name, String sha256, Integer... holders) {
+        return new SavedResult(name, new BlobRef(sha256, 1, List.of(holders)));
+    }
+}

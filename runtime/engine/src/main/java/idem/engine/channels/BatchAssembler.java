@@ -1,0 +1,333 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+import idem.engine.futures.FutureName;
+import idem.engine.futures.ObservedValues;
+import idem.engine.futures.Pin;
+import idem.engine.links.Links;
+import idem.engine.trace.Cause;
+import idem.engine.trace.Tracer;
+import idem.engine.wire.WordBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers what a shard has for other shards into batches: segments of channels, futures, and these notes.
+ *
+ * <pre>
+ * CREDIT   channel, limit
+ * FORGET   channel, position, hash
+ * PIN      as Pin writes it
+ * SIGHTING name, hash
+ * MARK     channel, position, hash
+ * LEVEL    channel, position, hash
+ * SIGN     epoch
+ * RECEIPT  epoch
+ * HALT     channel, position
+ * </pre>
+ *
+ * {@link BatchReceiver} applies them. Applying any item twice is harmless.
+ */
+public final class BatchAssembler {
+    static final int CREDIT = 1;
+    static final int FORGET = 2;
+    static final int PIN = 3;
+    static final int SIGHTING = 4;
+    static final int MARK = 5;
+    static final int LEVEL = 6;
+    static final int SIGN = 7;
+    static final int RECEIPT = 8;
+    static final int HALT = 9;
+
+    private static final int BATCH_BYTES = 128 << 10;
+
+    /** A segment of this length has earned its header, and need not wait for more words. */
+    private static final int LONG_SEGMENT_WORDS = 96;
+
+    private static final WordBuffer NO_NOTES = new WordBuffer();
+
+    private final int shard;
+    private final Links links;
+    private final Tracer tracer;
+    private final List<Bundle> pending = new ArrayList<>();
+
+    /** Those that have grown since they were last passed on. */
+    private final List<Bundle> fresh = new ArrayList<>();
+
+    /** The pending bundles again, by receiver. */
+    private @Nullable Bundle[] byReceiver = {};
+
+    /** The outbox that was begun last, and how many have been in this turn. */
+    private @Nullable Outbox latest;
+
+    private int begunInTurn;
+
+    private static final class Bundle {
+        final int receiver;
+        final List<Outbox> segments = new ArrayList<>();
+        List<Cell> gifts = List.of();
+        List<Shortcut> shortcuts = List.of();
+
+        /** How many batches the shortcuts have saved. */
+        int saved;
+
+        /** The first words go in a batch, which carries the trace. Often no more follow, and a shortcut would be wasted. */
+        boolean sentOnce;
+
+        boolean isFresh;
+
+        /** What is in the log already. */
+        @Nullable
+        BatchWriter batch;
+
+        @Nullable
+        WordBuffer notes;
+
+        /** The least time for which a sender can do without the credit that it gives. */
+        OptionalLong creditSlackNs = OptionalLong.empty();
+
+        /** That of the last segment, or else credit. */
+        @Nullable
+        Cause cause;
+
+        Bundle(int receiver) {
+            this.receiver = receiver;
+        }
+
+        void clear() {
+            segments.clear();
+            gifts = List.of();
+            shortcuts = List.of();
+            saved = 0;
+            creditSlackNs = OptionalLong.empty();
+            cause = null;
+        }
+
+        WordBuffer note(int kind) {
+            if (notes == null) {
+                notes = new WordBuffer();
+            }
+            return notes.putInt(kind);
+        }
+    }
+
+    public BatchAssembler(int shard, Links links, Tracer tracer) {
+        this.shard = shard;
+        this.links = links;
+        this.tracer = tracer;
+    }
+
+    public void pin(int home, Pin pin) {
+        pin.write(to(home).note(PIN));
+    }
+
+    public void sighting(int home, ObservedValues.Sighting sighting) {
+        sighting.write(to(home).note(SIGHTING));
+    }
+
+    public boolean isEmpty() {
+        return fresh.isEmpty();
+    }
+
+    /** As {@link #flush}, but by shortcuts where there are any. Says whether it made a batch. */
+    public boolean pass(FusedShards others) {
+        boolean batched = false;
+        for (int i = 0; i < fresh.size(); i++) {
+            Bundle bundle = fresh.get(i);
+            bundle.isFresh = false;
+            if (!bundle.sentOnce || !takeShortcuts(bundle, others)) {
+                bundle.sentOnce = true;
+                send(bundle, Buffers.ofThisThread());
+                batched = true;
+            }
+        }
+        fresh.clear();
+        return batched;
+    }
+
+    /** Sends all that has been gathered. No entry may be open. */
+    public void flush() {
+        if (pending.isEmpty()) {
+            return;
+        }
+        begunInTurn = 0;
+        Buffers buffers = Buffers.ofThisThread();
+        for (Bundle bundle : pending) {
+            byReceiver[bundle.receiver] = null;
+            if (bundle.isFresh || !bundle.shortcuts.isEmpty()) {
+                send(bundle, buffers);
+            }
+        }
+        pending.clear();
+        fresh.clear();
+    }
+
+    /**
+     * Ends an object's turn. If it has written a lot, to one receiver on another node, that goes to the log while it is in the
+     * cache, and the next object gets the same array to write in. No entry may be open.
+     */
+    void endTurn(Buffers buffers) {
+        Outbox only = begunInTurn == 1 ? latest : null;
+        begunInTurn = 0;
+        // A receiver may have moved since it took words by a shortcut, and those must be logged first.
+        if (only != null
+                && only.shortcut == null
+                && only.size() >= LONG_SEGMENT_WORDS
+                && leavesNode(only.receiverShard)) {
+            Bundle bundle = to(only.receiverShard);
+            log(bundle, bundle.segments.removeLast(), buffers);
+        }
+    }
+
+    void segment(Outbox outbox) {
+        latest = outbox;
+        begunInTurn++;
+        Bundle bundle = to(outbox.receiverShard);
+        bundle.segments.add(outbox);
+        bundle.cause = tracer.current();
+    }
+
+    void credit(int senderShard, Channel channel, long limit, long slackNs) {
+        Bundle bundle = to(senderShard);
+        bundle.creditSlackNs = OptionalLong.of(Math.min(slackNs, bundle.creditSlackNs.orElse(slackNs)));
+        bundle.cause = bundle.segments.isEmpty() ? tracer.current() : bundle.cause;
+        WordBuffer note = bundle.note(CREDIT);
+        channel.write(note);
+        note.putLong(limit);
+    }
+
+    void halt(int senderShard, Channel channel, long position) {
+        WordBuffer note = to(senderShard).note(HALT);
+        channel.write(note);
+        note.putLong(position);
+    }
+
+    void mark(int senderShard, CatchUp.Mark mark) {
+        mark.write(to(senderShard).note(MARK));
+    }
+
+    void level(int receiverShard, CatchUp.Mark mark) {
+        mark.write(to(receiverShard).note(LEVEL));
+    }
+
+    void askReceipt(int home, int epoch) {
+        to(home).note(SIGN).putInt(epoch);
+    }
+
+    void receipt(int asker, int epoch) {
+        to(asker).note(RECEIPT).putInt(epoch);
+    }
+
+    void forget(int receiverShard, CatchUp.Mark end) {
+        end.write(to(receiverShard).note(FORGET));
+    }
+
+    /** Has the notes for a shard sent as credit is that its sender is waiting for. */
+    public void hurry(int receiverShard) {
+        to(receiverShard).creditSlackNs = OptionalLong.of(0);
+    }
+
+    /** Sends a future's value with no request around it. */
+    void give(int receiverShard, Cell cell) {
+        Bundle bundle = to(receiverShard);
+        if (bundle.gifts.isEmpty()) {
+            bundle.gifts = new ArrayList<>();
+        }
+        bundle.gifts.add(cell);
+    }
+
+    private Bundle to(int receiver) {
+        if (receiver >= byReceiver.length) {
+            byReceiver = Arrays.copyOf(byReceiver, receiver + 1 + receiver / 2);
+        }
+        Bundle bundle = byReceiver[receiver];
+        if (bundle == null) {
+            bundle = new Bundle(receiver);
+            byReceiver[receiver] = bundle;
+            pending.add(bundle);
+        }
+        if (!bundle.isFresh) {
+            bundle.isFresh = true;
+            fresh.add(bundle);
+        }
+        return bundle;
+    }
+
+    /** Says whether that left nothing for a batch. */
+    private static boolean takeShortcuts(Bundle bundle, FusedShards others) {
+        boolean onlySegments = bundle.notes == null && bundle.batch == null && bundle.gifts.isEmpty();
+        BatchReceiver receiver = onlySegments ? others.visit(bundle.receiver) : null;
+        if (receiver == null) {
+            return false;
+        }
+        for (int i = 0; i < bundle.segments.size(); i++) {
+            Outbox outbox = bundle.segments.get(i);
+            if (outbox.shortcut == null) {
+                outbox.shortcut = new Shortcut(outbox);
+                bundle.shortcuts = bundle.shortcuts.isEmpty() ? new ArrayList<>() : bundle.shortcuts;
+                bundle.shortcuts.add(outbox.shortcut);
+            }
+            if (!receiver.take(outbox.channel, outbox.shortcut)) {
+                return false;
+            }
+        }
+        bundle.segments.clear();
+        bundle.saved++;
+        return true;
+    }
+
+    private void send(Bundle bundle, Buffers buffers) {
+        for (Shortcut shortcut : bundle.shortcuts) {
+            bundle.segments.add(shortcut.close());
+        }
+        links.countSaved(bundle.receiver, bundle.saved);
+        for (Cell gift : bundle.gifts) {
+            batchOf(bundle).add(gift);
+        }
+        for (Outbox outbox : bundle.segments) {
+            log(bundle, outbox, buffers);
+        }
+        boolean onlyNotes = bundle.batch == null;
+        List<FutureName> unsettled = end(bundle, buffers);
+        if (onlyNotes) {
+            links.sendNotes(bundle.receiver, bundle.creditSlackNs);
+        } else {
+            links.send(bundle.receiver, unsettled);
+        }
+        bundle.clear();
+    }
+
+    /** Moves an outbox's words to the link's log. */
+    private void log(Bundle bundle, Outbox outbox, Buffers buffers) {
+        if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
+            links.send(bundle.receiver, end(bundle, buffers));
+        }
+        if (outbox.size() > 0) {
+            batchOf(bundle).add(outbox);
+            outbox.lastBatch = links.nextBatch(bundle.receiver);
+        }
+        buffers.give(outbox.detach());
+    }
+
+    private List<FutureName> end(Bundle bundle, Buffers buffers) {
+        WordBuffer notes = bundle.notes == null ? NO_NOTES : bundle.notes;
+        List<FutureName> unsettled = batchOf(bundle).end(tracer.chainOf(bundle.cause), notes, buffers);
+        bundle.batch = null;
+        bundle.notes = null;
+        return unsettled;
+    }
+
+    private BatchWriter batchOf(Bundle bundle) {
+        if (bundle.batch == null) {
+            bundle.batch = new BatchWriter(links.logTo(bundle.receiver), leavesNode(bundle.receiver));
+        }
+        return bundle.batch;
+    }
+
+    private boolean leavesNode(int receiver) {
+        return links.nodeOf(receiver) != links.nodeOf(shard);
+    }
+}

@@ -1,0 +1,122 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+import idem.engine.futures.ObservedValues;
+import idem.engine.futures.Pin;
+import idem.engine.futures.Subscriptions;
+import idem.engine.links.Header;
+import idem.engine.links.Links;
+import idem.engine.ports.SharedBytes;
+import idem.engine.trace.Arrival;
+import idem.engine.trace.Tracer;
+import idem.engine.wire.ByteSource;
+import idem.engine.wire.MalformedException;
+import idem.engine.wire.WordCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies the batches that other shards' {@link BatchAssembler} made. */
+public final class BatchReceiver {
+    private static final Cell[] NO_CELLS = {};
+
+    private final ChannelTable channelTable;
+    private final BatchAssembler dispatch;
+    private final Subscriptions subscriptions;
+    private final Links links;
+    private final Tracer tracer;
+    private final List<Cell> mentioned = new ArrayList<>();
+    private long segments;
+
+    public BatchReceiver(
+            ChannelTable channelTable,
+            BatchAssembler dispatch,
+            Subscriptions subscriptions,
+            Links links,
+            Tracer tracer) {
+        this.channelTable = channelTable;
+        this.dispatch = dispatch;
+        this.subscriptions = subscriptions;
+        this.links = links;
+        this.tracer = tracer;
+    }
+
+    /** Counts the segments that held anything new. */
+    public long segments() {
+        return segments;
+    }
+
+    /** Takes a batch as {@link BatchWriter} lays it out. Queues take their own share of whatever they will read later. */
+    public void apply(int fromNode, byte[] header, SharedBytes batch, long arrivedNs, long nowNs) {
+        int fromShard = Header.fromShard(header);
+        var in = new ByteSource(batch.array()).seek(batch.start());
+        int segmentsEnd = batch.start() + in.getInt();
+        int segmentsStart = in.position();
+        byte[] chain = in.seek(segmentsEnd).bytes();
+        tracer.takeIn(new Arrival(chain, fromNode, Header.sentUs(header), links.lingerNsFrom(fromShard), arrivedNs));
+        int futuresStart = batch.start() + Math.ceilDiv(in.position() - batch.start(), Integer.BYTES) * Integer.BYTES;
+        int end = batch.start() + batch.length();
+        Cell[] cells = futuresStart == end
+                ? NO_CELLS
+                : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
+        channelTable.heldBatches.nextBatch(batch.length());
+        in.seek(segmentsStart);
+        long leastSlackNs = Long.MAX_VALUE;
+        while (in.position() < segmentsEnd) {
+            Inbox inbox = channelTable.receiving(in.signed(), in.signed(), in.unsigned() != 0);
+            leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
+            segment(inbox, in, batch, cells);
+        }
+        if (leastSlackNs != Long.MAX_VALUE) {
+            links.observeSlack(fromShard, leastSlackNs, nowNs);
+        }
+        tracer.tookIn();
+    }
+
+    /** Takes a channel's words by a shortcut, and says whether it could. */
+    boolean take(Channel channel, Shortcut shortcut) {
+        Inbox inbox = channelTable.existingInbox(channel);
+        boolean taken = inbox != null && shortcut.take(inbox);
+        segments += taken ? 1 : 0;
+        return taken;
+    }
+
+    private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {
+        Cell[] cells = channelTable.futures().absorb(in);
+        while (in.hasMore()) {
+            switch (in.getInt()) {
+                case BatchAssembler.CREDIT -> channelTable.credited(Channel.read(in), in.getLong());
+                case BatchAssembler.HALT -> channelTable.hearHalt(Channel.read(in), in.getLong());
+                case BatchAssembler.FORGET -> channelTable.hearEnd(CatchUp.Mark.read(in));
+                case BatchAssembler.PIN -> pin(fromShard, in);
+                case BatchAssembler.SIGHTING -> channelTable.futures().hear(ObservedValues.Sighting.read(in));
+                case BatchAssembler.MARK -> channelTable.hear(CatchUp.Mark.read(in));
+                case BatchAssembler.LEVEL -> channelTable.hearLevel(CatchUp.Mark.read(in));
+                case BatchAssembler.SIGN -> dispatch.receipt(fromShard, in.getInt());
+                case BatchAssembler.RECEIPT -> channelTable.catchUp().hearReceipt(fromShard, in.getInt());
+                default -> throw new MalformedException("a batch holds an unknown note");
+            }
+        }
+        return cells;
+    }
+
+    private void segment(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
+        long start = in.unsigned();
+        int positions = (int) in.unsigned();
+        long startHash = in.getLong();
+        long endHash = in.getLong();
+        for (long left = in.unsigned(); left > 0; left--) {
+            mentioned.add(cells[in.below(cells.length)]);
+        }
+        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
+            segments++;
+        }
+        mentioned.clear();
+    }
+
+    private void pin(int fromShard, WordCursor in) {
+        for (Cell overdue :
+                subscriptions.take(Pin.read(in), fromShard, links.nodeOf(fromShard), channelTable.futures())) {
+            dispatch.give(fromShard, overdue);
+        }
+    }
+}

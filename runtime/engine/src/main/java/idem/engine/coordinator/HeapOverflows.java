@@ -1,0 +1,45 @@
+package idem.engine.coordinator;
+
+import idem.engine.run.ExecutionState;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Counts how often a run has had to be dealt out again for filling a node. A full node is often suspected, and then each
+ * deal is among other nodes than the last, and seems to deserve a try.
+ */
+final class HeapOverflows {
+    private static final int MOST_DEALS = 2;
+
+    /** A run that has got this far since its last deal is not one that fits nowhere. */
+    private static final int EPOCHS_TO_FORGIVE = 16;
+
+    private final Set<Integer> disks = new HashSet<>();
+
+    /** The epoch that the last deal was to open. */
+    private int dealtIn;
+
+    private int deals;
+
+    /** Says whether a host that knew no later than {@code epoch} tells of a placement that has been given up since. */
+    boolean isAnswered(int epoch) {
+        return epoch < dealtIn;
+    }
+
+    /**
+     * Hears that the nodes of some disks are {@code full}, and says whether another deal may be tried. It does not count against
+     * the run while nodes are {@code away} that the run has not filled.
+     */
+    boolean allowsDeal(ExecutionState course, Set<Integer> full, Set<Integer> away) {
+        if (course.committed() > dealtIn + EPOCHS_TO_FORGIVE) {
+            deals = 0;
+            disks.clear();
+        }
+        disks.addAll(full);
+        if (course.epoch() >= dealtIn && disks.containsAll(away)) {
+            deals++;
+        }
+        dealtIn = course.epoch() + 1;
+        return deals <= MOST_DEALS;
+    }
+}

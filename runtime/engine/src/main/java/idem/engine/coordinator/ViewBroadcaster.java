@@ -1,0 +1,52 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.Network;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Sends the hosts their views, and repeats them to those that lag. The coordinator calls it under its own lock. */
+final class ViewBroadcaster {
+    private static final long REMINDER_GAP_NS = 400_000_000;
+    private static final long SENDING_NS_PER_BYTE = 200;
+
+    private final Network network;
+    private final NodePool pool;
+    private final LongSupplier nanoClock;
+    private final Map<Integer, Long> remindedNs = new HashMap<>();
+
+    ViewBroadcaster(Network network, NodePool pool, LongSupplier nanoClock) {
+        this.network = network;
+        this.pool = pool;
+        this.nanoClock = nanoClock;
+    }
+
+    void forgetLostNodes() {
+        remindedNs.keySet().removeIf(node -> !pool.isLive(node));
+    }
+
+    /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
+    void announce(Views views, int lastAnnounced, boolean checkpointWanted) {
+        pool.live().forEach(member -> tell(views, member.node(), lastAnnounced, checkpointWanted));
+    }
+
+    /** A report that crossed an announcement looks stale too, and answering each would swamp a leader that is behind. */
+    void remind(Views views, int node, int since, boolean checkpointWanted) {
+        long nowNs = nanoClock.getAsLong();
+        Long lastNs = remindedNs.get(node);
+        if (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS) {
+            remindedNs.put(node, nowNs);
+            tell(views, node, since, checkpointWanted);
+        }
+    }
+
+    /** A large view may be queued for long behind those for all the other hosts, and must not be repeated meanwhile. */
+    private void tell(Views views, int node, int since, boolean checkpointWanted) {
+        byte[] packet = views.forHost(node, since, checkpointWanted).toPacket();
+        long sendingNs = SENDING_NS_PER_BYTE * packet.length * pool.live().size();
+        if (sendingNs > REMINDER_GAP_NS) {
+            remindedNs.put(node, nanoClock.getAsLong() + sendingNs);
+        }
+        network.toHost(node, packet);
+    }
+}

@@ -1,0 +1,20 @@
+package idem.engine.frames;
+
+import idem.verifier.program.Stacks;
+
+/** A thread with a stack for program code, on which {@link ContinuationContext#current()} is a field load. */
+public final class ProgramThread extends Thread {
+    final ContinuationContext strand = new ContinuationContext();
+
+    public ProgramThread(Runnable task, String name) {
+        super(null, task, name, Stacks.BYTES);
+    }
+
+    /**
+     * Makes this thread's next poll ask the yield test. Polls are only counted, and a counted loop or a call of the JDK may
+     * put seconds between two of them. Any thread may call it.
+     */
+    public void nudge() {
+        strand.nudge();
+    }
+}

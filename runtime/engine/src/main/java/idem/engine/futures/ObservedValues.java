@@ -1,0 +1,201 @@
+package idem.engine.futures;
+
+import idem.engine.calls.Fold;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import idem.engine.wire.WordBuffer;
+import idem.engine.wire.WordCursor;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the values that a replay gives to futures with those that other shards have already seen. A channel's hash
+ * covers only a future's name, since whether the value goes with it depends on timing.
+ *
+ * <p>A shard keeps a hash of each value that it takes from elsewhere, until the home's committed checkpoint must have that
+ * value. If the home starts again before then, the shard sends it the hashes, and the home compares them with its own values
+ * as it gets those. So a run without faults or moves pays only for the hashing, and for 24 bytes a value in a checkpoint.
+ */
+public final class ObservedValues {
+    /** Past this many, they count as backlog, so that commits come often enough to bound them. */
+    private static final int FEW = 1 << 14;
+
+    private static final int BYTES_EACH = 64;
+
+    /** What is of no future that is known to be coming, after so many commits, is of one that is forgotten. */
+    private static final int COMMITS_AWAITED = 32;
+
+    /** What this shard has seen, oldest first. The three counts below are of all that it ever has. */
+    private final ArrayDeque<Sighting> own = new ArrayDeque<>(0);
+
+    private long dropped;
+    private long atCommitted;
+    private long atLatest;
+
+    /** What others have seen of this shard's futures, where it has no value yet. */
+    private final Map<FutureName, Awaited> heard = new HashMap<>();
+
+    /** Those of them that a replay may be about to settle. */
+    private final ArrayDeque<FutureName> expected = new ArrayDeque<>(0);
+
+    private volatile long everExpected;
+
+    /** The hash of the value that a shard has seen for a future. */
+    public record Sighting(FutureName name, long hash) {
+        public static Sighting read(WordCursor in) {
+            return new Sighting(FutureName.read(in), in.getLong());
+        }
+
+        public void write(WordBuffer out) {
+            name.write(out);
+            out.putLong(hash);
+        }
+    }
+
+    private record Awaited(long hash, int commitsLeft) {}
+
+    ObservedValues() {}
+
+    /** Tells those {@code homes} what has been seen of their futures. */
+    public void tell(BitSet homes, LongToIntFunction shardOf, BiConsumer<Integer, Sighting> toHome) {
+        for (Sighting sighting : own) {
+            int home = shardOf.applyAsInt(sighting.name.caller());
+            if (homes.get(home)) {
+                toHome.accept(home, sighting);
+            }
+        }
+    }
+
+    /** Lists the homes that there would be anything to {@link #tell}. */
+    public BitSet homes(LongToIntFunction shardOf) {
+        var homes = new BitSet();
+        own.forEach(sighting -> homes.set(shardOf.applyAsInt(sighting.name.caller())));
+        return homes;
+    }
+
+    public void checkpoint() {
+        atLatest = dropped + own.size();
+    }
+
+    /** A home's checkpoint has any value that was seen here before this shard's checkpoint of an earlier commit. */
+    void commit(Predicate<FutureName> isComing) {
+        dropUpTo(atCommitted);
+        atCommitted = atLatest;
+        heard.replaceAll(
+                (name, awaited) -> isComing.test(name) ? awaited : new Awaited(awaited.hash, awaited.commitsLeft - 1));
+        heard.values().removeIf(awaited -> awaited.commitsLeft == 0);
+    }
+
+    public long backlogBytes() {
+        return (long) BYTES_EACH * Math.max(0, own.size() - FEW);
+    }
+
+    /** Notes the value of another shard's future. */
+    void see(FutureName name, int[] words) {
+        own.addLast(new Sighting(name, hash(words)));
+    }
+
+    /** Takes what another shard has seen of one of this shard's futures. Then {@link #compare} it, if it is settled. */
+    void hear(Sighting sighting) {
+        Awaited earlier = heard.put(sighting.name, new Awaited(sighting.hash, COMMITS_AWAITED));
+        if (earlier != null && earlier.hash != sighting.hash) {
+            throw new ValueDivergence("a future");
+        }
+        made(sighting.name);
+    }
+
+    /** Hears of a future of this shard's. One whose caller was an unborn child was not expected until now. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the shard's thread writes it.
+    void made(FutureName name) {
+        if (!heard.isEmpty() && heard.containsKey(name)) {
+            expected.addLast(name);
+            everExpected++;
+        }
+    }
+
+    /** Counts the times that a value has come to be expected. Any thread may call it. */
+    public long everExpected() {
+        return everExpected;
+    }
+
+    /** Says whether all that others have seen has been compared, but for what will never get a value here again. */
+    boolean areCompared(Predicate<FutureName> isComing, Function<FutureName, @Nullable Cell> settled) {
+        for (FutureName name; (name = expected.peekFirst()) != null; expected.removeFirst()) {
+            compare(settled.apply(name));
+            if (heard.containsKey(name) && isComing.test(name)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Compares one of this shard's futures with what others have seen of it, if it has a value. */
+    void compare(@Nullable Cell cell) {
+        int[] words = cell == null || heard.isEmpty() ? null : cell.end().words;
+        if (cell != null && words != null) {
+            Awaited awaited = heard.remove(cell.name());
+            if (awaited != null && awaited.hash != hash(words)) {
+                throw cell.divergence();
+            }
+        }
+    }
+
+    /** Compares those that were forwarded, and so have got their values without being settled again. */
+    void compareAll(Function<FutureName, @Nullable Cell> settled) {
+        List.copyOf(heard.keySet()).forEach(name -> compare(settled.apply(name)));
+    }
+
+    /** An interim checkpoint is used beside the homes' committed ones, and so needs more. */
+    void write(ImageWriter out, boolean interim) {
+        long spared = interim ? 0 : Math.max(0, atCommitted - dropped);
+        write(own.stream().skip(spared).toList(), out);
+        write(
+                heard.entrySet().stream()
+                        .map(entry -> new Sighting(entry.getKey(), entry.getValue().hash))
+                        .toList(),
+                out);
+        out.writeInt(
+                heard.values().stream().mapToInt(Awaited::commitsLeft).max().orElse(0));
+    }
+
+    /** Replaces whatever the rest of the restore has seen, which the image has if it matters. */
+    void read(ImageReader in) {
+        own.clear();
+        dropped = 0;
+        for (var words = new WordCursor(in.readInts()); words.hasMore(); ) {
+            own.addLast(Sighting.read(words));
+        }
+        var words = new WordCursor(in.readInts());
+        int commitsLeft = in.readInt();
+        while (words.hasMore()) {
+            Sighting sighting = Sighting.read(words);
+            heard.put(sighting.name, new Awaited(sighting.hash, commitsLeft));
+            made(sighting.name);
+        }
+    }
+
+    private static void write(Collection<Sighting> sightings, ImageWriter out) {
+        var words = new WordBuffer();
+        sightings.forEach(sighting -> sighting.write(words));
+        out.writeInts(words.array(), 0, words.size());
+    }
+
+    private void dropUpTo(long number) {
+        for (; dropped < number; dropped++) {
+            own.removeFirst();
+        }
+    }
+
+    private static long hash(int[] words) {
+        return Fold.words(words.length, words, 0, words.length);
+    }
+}

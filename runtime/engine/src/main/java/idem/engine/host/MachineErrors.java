@@ -1,0 +1,76 @@
+package idem.engine.host;
+
+import idem.engine.futures.ValueDivergence;
+import idem.engine.plan.GraphRules;
+import idem.verifier.runtime.Exceptions;
+import java.lang.System.Logger.Level;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Words the failures that are the machine's or the engine's, and that a program therefore never sees. */
+final class MachineErrors {
+    private static final System.Logger LOG = System.getLogger(MachineErrors.class.getName());
+
+    private static final String NOT_INITIALIZED = "Could not initialize class ";
+    private static final Pattern BY_ACCIDENT =
+            Pattern.compile("StackOverflowError|OutOfMemoryError|" + NOT_INITIALIZED);
+
+    private MachineErrors() {}
+
+    /**
+     * Names the class, if a failure comes of one that all runs share, and whose initializer once met the end of the stack or
+     * the heap. Java never runs that again, so only a new process can use the class.
+     */
+    static Optional<String> disabledClass(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        String message = thrown instanceof NoClassDefFoundError ? String.valueOf(thrown.getMessage()) : "";
+        if (!message.startsWith(NOT_INITIALIZED)) {
+            return cause == null ? Optional.empty() : disabledClass(cause);
+        }
+        // With no stack or heap left, the JVM may fail to record a cause.
+        return Optional.of(message.substring(NOT_INITIALIZED.length()))
+                .filter(_ ->
+                        cause == null || BY_ACCIDENT.matcher(cause.toString()).find())
+                .filter(name -> ClassLoader.getSystemResource(name.replace('.', '/') + ".class") != null);
+    }
+
+    /** Initializes what reading a stack trace needs. The JVM would otherwise first do so where the stack has just ended. */
+    static void rehearse() {
+        var _ = describe(new StackOverflowError(), "");
+    }
+
+    static boolean isLackOfMemory(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        return thrown instanceof OutOfMemoryError || (cause != null && isLackOfMemory(cause));
+    }
+
+    /** Describes a failure for the user. {@code object} names the one that ran last, if any did. */
+    static String describe(Throwable thrown, String object) {
+        try {
+            return describeInFull(thrown, object);
+        } catch (LinkageError disabled) {
+            return "a shard broke down: " + thrown;
+        }
+    }
+
+    private static String describeInFull(Throwable thrown, String object) {
+        String location = Exceptions.location(thrown);
+        String where =
+                (object.isEmpty() ? "" : " while running " + object) + (location.isEmpty() ? "" : " at " + location);
+        if (isLackOfMemory(thrown)) {
+            return "a node ran out of memory" + where + "; give nodes a larger heap, or keep less in each object";
+        }
+        if (thrown instanceof StackOverflowError) {
+            return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
+        }
+        if (thrown instanceof GraphRules.Breach) {
+            return String.valueOf(thrown.getMessage());
+        }
+        if (thrown instanceof ValueDivergence) {
+            return thrown.getMessage()
+                    + "; the program or a machine is not deterministic, and nothing more will be published";
+        }
+        LOG.log(Level.ERROR, "a shard broke down", thrown);
+        return "a shard broke down" + where + ": " + thrown + "; the node's log has the details";
+    }
+}

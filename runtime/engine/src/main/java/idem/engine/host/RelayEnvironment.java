@@ -1,0 +1,55 @@
+package idem.engine.host;
+
+import idem.engine.futures.FutureName;
+import idem.engine.futures.Relay;
+import idem.engine.futures.ValueBatch;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.trace.RunClock;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** A host, as its {@link Relay} sees it. It is thread-safe. */
+final class RelayEnvironment implements Relay.Surroundings {
+    private final Supplier<LoadedProgram> program;
+    private final Ownership ownership;
+    private final Runners runners;
+    private final RunClock runClock;
+
+    /** Takes a supplier, since the {@code program} is loaded after the relay has been made. */
+    RelayEnvironment(Supplier<LoadedProgram> program, Ownership ownership, Runners runners, RunClock runClock) {
+        this.program = program;
+        this.ownership = ownership;
+        this.runners = runners;
+        this.runClock = runClock;
+    }
+
+    @Override
+    public int homeShard(FutureName name) {
+        return program.get().shardOf(name.caller());
+    }
+
+    @Override
+    public int nodeOf(int shard) {
+        return ownership.owners().get(shard).node();
+    }
+
+    @Override
+    public boolean isOwner(int node) {
+        return ownership.isOwner(node);
+    }
+
+    @Override
+    public boolean isFencedOff(ValueBatch.Origin origin) {
+        return origin.isFencedOffBy(ownership.owners());
+    }
+
+    @Override
+    public void deliver(ValueBatch parcel, BitSet shards) {
+        long cameNs = runClock.localNs();
+        shards.stream()
+                .mapToObj(runners::get)
+                .filter(Objects::nonNull)
+                .forEach(runner -> runner.send(parcel.origin(), shard -> shard.receive(parcel, cameNs)));
+    }
+}

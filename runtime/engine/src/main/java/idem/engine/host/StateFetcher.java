@@ -1,0 +1,230 @@
+package idem.engine.host;
+
+import idem.engine.checkpoint.Layer;
+import idem.engine.plan.Pack;
+import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.engine.protocol.Report;
+import idem.engine.protocol.StandbyState;
+import idem.engine.shard.RunView;
+import idem.engine.shard.Shard;
+import idem.engine.shard.ShardEnvironment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
+
+/** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
+final class StateFetcher {
+    /** Once nothing has been fetched for this long, the coordinator is told, and decides how long to wait. */
+    private static final long PATIENCE_NS = 30_000_000_000L;
+
+    private final CompletableFuture<ShardEnvironment> world;
+    private final Blobs blobs;
+    private final LongSupplier nanoClock;
+    private final Prefetches prefetches;
+    private final Map<Integer, Fetch> fetches = new HashMap<>();
+    private final Map<BlobRef, CompletableFuture<byte[]>> packFetches = new HashMap<>();
+    private List<BlobRef> packs = List.of();
+    private long fetchedBytes;
+
+    /** @param submitted completes with the program, and with the shard's initial state if it needs that */
+    private record Fetch(
+            int incarnation, long deadlineNs, CompletableFuture<?> submitted, List<CompletableFuture<byte[]>> layers) {
+        boolean isLost() {
+            return layers.stream().anyMatch(CompletableFuture::isCompletedExceptionally)
+                    && lackOfMemory().isEmpty();
+        }
+
+        Optional<Throwable> lackOfMemory() {
+            return layers.stream()
+                    .filter(layer -> layer.state() == CompletableFuture.State.FAILED)
+                    .map(CompletableFuture::exceptionNow)
+                    .filter(MachineErrors::isLackOfMemory)
+                    .findAny();
+        }
+
+        Fetch renewedAt(long nowNs) {
+            return new Fetch(incarnation, nowNs + PATIENCE_NS, submitted, layers);
+        }
+
+        boolean isOver() {
+            return submitted.isDone() && hasLayers();
+        }
+
+        boolean hasLayers() {
+            return layers.stream().allMatch(layer -> layer.isDone() && !layer.isCompletedExceptionally());
+        }
+    }
+
+    StateFetcher(CompletableFuture<ShardEnvironment> world, Blobs blobs, LongSupplier nanoClock, long standbyBytes) {
+        this.world = world;
+        this.blobs = blobs;
+        this.nanoClock = nanoClock;
+        prefetches = new Prefetches(this::fetch, nanoClock, standbyBytes);
+    }
+
+    void see(List<BlobRef> runPacks) {
+        packs = runPacks;
+    }
+
+    /** Fetches a checkpoint that a shard will probably start from here. The future completes when that could be at once. */
+    CompletableFuture<?> prefetch(StandbyState offer) {
+        return CompletableFuture.allOf(world, prefetches.begin(offer));
+    }
+
+    Prefetches prefetches() {
+        return prefetches;
+    }
+
+    /**
+     * Starts a shard from a checkpoint, or as the wiring left it if that is empty. Says whether it found an interim
+     * checkpoint here, and took that instead.
+     */
+    boolean launch(int index, ShardRunner runner, RunView outlook, List<Layer> checkpoint) {
+        Optional<StandbyState> interim = prefetches
+                .complete(index)
+                .filter(offer -> offer.canReplace(checkpoint, outlook.standing().committed()));
+        List<Layer> layers =
+                interim.map(StandbyState::layers).orElse(checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint);
+        long replayNs = interim.map(StandbyState::replayNs).orElse(0L);
+        List<CompletableFuture<byte[]>> contents = prefetches.take(index, layers);
+        boolean fromPacks = layers.getFirst().isInitial();
+        fetches.put(
+                index,
+                new Fetch(
+                        runner.incarnation(),
+                        nanoClock.getAsLong() + PATIENCE_NS,
+                        fromPacks ? contents.getFirst() : world,
+                        contents.subList(fromPacks ? 1 : 0, contents.size())));
+        if (fromPacks) {
+            var _ = world.thenRun(() -> failIfLost(contents.getFirst(), runner));
+        }
+        var _ = world.thenAcceptBoth(
+                CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new)),
+                (surroundings, _) -> runner.launch(() -> {
+                    var shard = new Shard(index, outlook, surroundings, runner);
+                    if (checkpoint.isEmpty() && interim.isEmpty()) {
+                        shard.start(contents.getFirst().join());
+                    } else {
+                        shard.restore(
+                                checkpoint,
+                                layers,
+                                contents.stream().map(CompletableFuture::join).toList(),
+                                replayNs);
+                    }
+                    return shard;
+                }));
+        return interim.isPresent();
+    }
+
+    /** Estimates what {@link #launch} would fetch, for one of so many {@code shards}. */
+    long bytesToFetch(List<Layer> checkpoint, int shards) {
+        return checkpoint.isEmpty()
+                ? packs.stream().mapToLong(BlobRef::size).sum() / shards
+                : Prefetches.bytesOf(checkpoint);
+    }
+
+    void cancel(int index) {
+        Fetch fetch = fetches.remove(index);
+        if (fetch != null) {
+            fetch.layers().forEach(layer -> layer.cancel(false));
+        }
+    }
+
+    void tick() {
+        prefetches.dropStale();
+        fetches.values().removeIf(Fetch::isOver);
+    }
+
+    void cancelAll() {
+        prefetches.dropAll();
+        List.copyOf(fetches.keySet()).forEach(this::cancel);
+        List<CompletableFuture<byte[]>> pending;
+        synchronized (packFetches) {
+            pending = List.copyOf(packFetches.values());
+        }
+        pending.forEach(pack -> pack.cancel(false));
+    }
+
+    /** Returns why a checkpoint could not be fetched, if that was for lack of room here. It is not lost for that. */
+    Optional<Throwable> lackOfMemory() {
+        return fetches.values().stream()
+                .flatMap(fetch -> fetch.lackOfMemory().stream())
+                .findAny();
+    }
+
+    /** Lists the shards whose checkpoints or initial states can't be had, for now or for good. */
+    List<Report> losses() {
+        long nowNs = nanoClock.getAsLong();
+        fetches.values().removeIf(Fetch::isOver);
+        long before = fetchedBytes;
+        fetchedBytes = blobs.fetchedBytes();
+        if (fetchedBytes > before) {
+            fetches.replaceAll((_, fetch) -> fetch.renewedAt(nowNs));
+        }
+        List<Report> losses = new ArrayList<>();
+        fetches.forEach((index, fetch) -> {
+            if (fetch.isLost()) {
+                losses.add(new Report.CheckpointLost(index, fetch.incarnation()));
+            } else if (nowNs - fetch.deadlineNs() > 0) {
+                losses.add(
+                        fetch.hasLayers()
+                                ? new Report.InitialStateAway(index, fetch.incarnation())
+                                : new Report.CheckpointAway(index, fetch.incarnation()));
+            }
+        });
+        return losses;
+    }
+
+    /** Words the loss of something that can't be recomputed. */
+    static String lost(String what, Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return cause instanceof BlobGoneException
+                ? "every copy of " + what + " is lost (" + cause.getMessage() + "); submit the run again"
+                : what + " could not be loaded: " + cause;
+    }
+
+    private static void failIfLost(CompletableFuture<byte[]> initialImage, ShardRunner runner) {
+        var _ = initialImage.whenComplete((_, failure) -> {
+            if (failure != null) {
+                runner.fail(lost("the state that the wiring made from its input", failure), failure);
+            }
+        });
+    }
+
+    private CompletableFuture<byte[]> fetch(int index, Layer layer) {
+        if (!layer.isInitial()) {
+            return blobs.get(layer.blob());
+        }
+        List<BlobRef> all = packs;
+        return world.thenCompose(surroundings -> {
+            List<CompletableFuture<byte[]>> parts = surroundings.program().packsOf(index, all).stream()
+                    .map(this::pack)
+                    .toList();
+            return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> Pack.imageOf(
+                            index, parts.stream().map(CompletableFuture::join).toList()));
+        });
+    }
+
+    /** Shards that are in one pack share the fetch, but only while it lasts, so that the pack is not kept. */
+    private CompletableFuture<byte[]> pack(BlobRef blob) {
+        CompletableFuture<byte[]> fetch;
+        synchronized (packFetches) {
+            fetch = packFetches.computeIfAbsent(blob, blobs::get);
+        }
+        var _ = fetch.whenComplete((_, _) -> {
+            synchronized (packFetches) {
+                packFetches.remove(blob);
+            }
+        });
+        return fetch;
+    }
+}

@@ -1,0 +1,84 @@
+package idem.engine.partition;
+
+import idem.engine.partition.Roles.Role;
+import idem.verifier.stored.Tag;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * The shards that should start near each other, in an order to be cut into one stretch for each node. The central ones
+ * come first. Then come the workers that feed merges, with each merge's shard in the midst of its own.
+ *
+ * @param weights along the line: the room that each shard should have, in shards of workers
+ * @param firstHub shards from this number on hold hubs, whether or not they are in the line
+ * @param colocated shards that start on one node, wherever the line has them: see {@link Colocation}
+ */
+public record PlacementOrder(
+        @Tag(1) int[] shards,
+        @Tag(2) int[] weights,
+        @Tag(3) int firstHub,
+        @Tag(4) int[] colocated) {
+    public static final PlacementOrder EMPTY = new PlacementOrder(new int[0], new int[0], Integer.MAX_VALUE);
+
+    /** A hub can't be split, and the whole run waits for it. So the hubs get a share of the workers' room. */
+    private static final double HUB_ROOM = 1.0 / 16;
+
+    private static final double CENTRAL_ROOM = 1.0 / 32;
+
+    public PlacementOrder(int[] shards, int[] weights, int firstHub) {
+        this(shards, weights, firstHub, new int[0]);
+    }
+
+    public PlacementOrder withColocated(int[] together) {
+        return new PlacementOrder(shards, weights, firstHub, together);
+    }
+
+    static PlacementOrder of(Roles roles, LocalityOrder walk, int[] shardOf, int shards) {
+        Role[] roleOf = new Role[shards];
+        double[] placeSums = new double[shards];
+        int[] feeders = new int[shards];
+        long allFeeders = 0;
+        for (int place = 0; place < walk.order().length; place++) {
+            int object = walk.order()[place];
+            int merge = roles.merges()[object];
+            roleOf[shardOf[object]] = roles.roles()[object];
+            if (merge >= 0 && roles.roles()[object] == Role.WORKER) {
+                allFeeders++;
+                for (int shard : new int[] {shardOf[object], shardOf[merge]}) {
+                    placeSums[shard] += place;
+                    feeders[shard]++;
+                }
+            }
+        }
+        int[] central = IntStream.range(0, shards)
+                .filter(shard -> roleOf[shard] == Role.CENTRAL)
+                .toArray();
+        int[] fed = IntStream.range(0, shards)
+                .filter(shard -> feeders[shard] > 0)
+                .boxed()
+                .sorted(Comparator.comparingDouble(shard -> placeSums[shard] / feeders[shard]))
+                .mapToInt(shard -> shard)
+                .toArray();
+        int firstHub = IntStream.range(0, shards)
+                .filter(shard -> roleOf[shard] == Role.CENTRAL || roleOf[shard] == Role.HUB)
+                .findFirst()
+                .orElse(shards);
+        // Other neighbours are better dealt out, since they tend to be busy together.
+        if (allFeeders == 0) {
+            return new PlacementOrder(EMPTY.shards, EMPTY.weights, firstHub);
+        }
+        long workerShards =
+                Arrays.stream(fed).filter(shard -> roleOf[shard] == Role.WORKER).count();
+        double roomPerFeeder = HUB_ROOM * (double) workerShards / (double) allFeeders;
+        int[] line = IntStream.concat(IntStream.of(central), IntStream.of(fed)).toArray();
+        int[] weights = IntStream.of(line)
+                .map(shard -> switch (roleOf[shard]) {
+                    case WORKER -> 1;
+                    case CENTRAL -> (int) (CENTRAL_ROOM * (double) workerShards / central.length);
+                    case HUB, DISPATCHER -> (int) (roomPerFeeder * feeders[shard]);
+                })
+                .toArray();
+        return new PlacementOrder(line, weights, firstHub);
+    }
+}

@@ -1,4 +1,0 @@
-package idem.engine.protocol;
-
-/** Names the node that is to take a shard over. */
-public record Succession(int shard, int node) {}

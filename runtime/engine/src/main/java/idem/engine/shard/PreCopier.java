@@ -1,0 +1,241 @@
+package idem.engine.shard;
+
+import idem.engine.checkpoint.Layer;
+import idem.engine.checkpoint.LayerBlob;
+import idem.engine.links.Links;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.StandbyState;
+import idem.engine.run.Owner;
+import idem.engine.snapshot.Image;
+import idem.engine.snapshot.ImageChain;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the memory of a shard's successor up to date, by {@link StandbyState}s. The first after a commit names the committed
+ * checkpoint. Each later one is an interim checkpoint, of what has changed since the one before, and is taken only if it
+ * costs far less than the replay that it spares. So a hub, which takes much and sends little, keeps its own replay short.
+ */
+final class PreCopier {
+    /** A loss is rare, so guarding against one may take only a twentieth of a shard's time. A move is certain. */
+    private static final int REPLAYS_PER_COST_FOR_A_LOSS = 20;
+
+    private static final int REPLAYS_PER_COST_FOR_A_MOVE = 2;
+
+    /** A shorter replay or fetch is small beside the time that it takes to find a loss and name new owners. */
+    private static final long LEAST_WORTH_SPARING_NS = 300_000_000;
+
+    /** Quicker epochs can come often enough for any shard. */
+    private static final long SLOW_COMMIT_NS = 250_000_000;
+
+    /** About what small machines spend on sending or fetching one copy. */
+    private static final long SENDING_NS = 2_000_000;
+
+    private static final long SENDING_NS_PER_BYTE = 20;
+
+    /** An offer is one packet, which holds up those behind it. */
+    private static final int MOST_BYTES = 16 << 20;
+
+    /** A successor that takes longer has failed, or has no room. */
+    private static final long PATIENCE_NS = 4_000_000_000L;
+
+    private static final int NOBODY = Owner.NOBODY.node();
+
+    private final int shard;
+    private final int incarnation;
+    private final ShardEnvironment world;
+    private final Checkpoints checkpoints;
+
+    private int successor = NOBODY;
+    private boolean moving;
+    private boolean newMove;
+    private boolean offerOwed;
+    private boolean wantsSuccessor;
+    private int offers;
+    private @Nullable Sent awaited;
+    private @Nullable Sent held;
+
+    /** What the last image cost. Until there has been one, the state may be of any size. */
+    private long imageBytes = Integer.MAX_VALUE;
+
+    private long snapshotNs;
+    private long imagedReplayNs;
+    private long imagedSteps;
+    private long checkpointedNs;
+    private boolean commitsAreQuick;
+
+    private record Sent(
+            int number,
+            long atNs,
+            long replayNs,
+            List<Layer> layers,
+            @Nullable ImageChain chain) {}
+
+    PreCopier(int shard, int incarnation, ShardEnvironment world, Checkpoints checkpoints) {
+        this.shard = shard;
+        this.incarnation = incarnation;
+        this.world = world;
+        this.checkpoints = checkpoints;
+    }
+
+    /** Hears what an image of either kind cost, and expects the next to cost the same. */
+    void observe(long tookNs, long bytes) {
+        snapshotNs = tookNs;
+        imageBytes = bytes;
+    }
+
+    void checkpointed(long nowNs) {
+        checkpointedNs = nowNs;
+    }
+
+    /** A shard that has done without interims for a whole epoch gives its successor up. */
+    void committed(long nowNs) {
+        commitsAreQuick = nowNs - checkpointedNs < SLOW_COMMIT_NS;
+        boolean needed = !moving
+                && (imagedReplayNs > 0 || isDearToFetch() || world.tuning().eagerInterims());
+        follow(needed ? successor : NOBODY);
+        moving = false;
+    }
+
+    /** Hears who is to take the shard over. A repeat takes no further image, which the successor would chase. */
+    void name(int node, boolean move) {
+        if (move || successor == NOBODY) {
+            newMove |= move && !(moving && node == successor);
+            moving = move;
+            offerOwed = true;
+            if (node != successor) {
+                follow(node);
+            }
+        }
+    }
+
+    void confirm(int number) {
+        if (awaited != null && awaited.number == number) {
+            held = awaited;
+            awaited = null;
+        }
+    }
+
+    boolean wantsSuccessor() {
+        return wantsSuccessor;
+    }
+
+    /** Returns how much of the work since the last commit a replay is spared. */
+    long sparedReplayNs() {
+        return held == null ? 0 : held.replayNs;
+    }
+
+    /**
+     * Says whether to take one now.
+     *
+     * @param replayNs from the committed checkpoint
+     * @param busy whether objects would wait for it
+     */
+    boolean isDue(long nowNs, long replayNs, long logBytes, long steps, boolean busy) {
+        if (awaited != null && nowNs - awaited.atNs > PATIENCE_NS) {
+            follow(moving ? successor : NOBODY);
+        }
+        boolean pays = world.tuning().eagerInterims()
+                ? steps != imagedSteps
+                : pays(replayNs - imagedReplayNs, imageBytes + logBytes, busy);
+        wantsSuccessor = successor == NOBODY && (wantsSuccessor || pays || isDearToFetch());
+        return pays && successor != NOBODY && awaited == null;
+    }
+
+    /** Estimates how long the shard would stand still if it moved now. */
+    long moveStallNs(long replayNs, long logBytes) {
+        long bytes = imageBytes + logBytes;
+        return bytes > mostBytes() ? replayNs : Math.min(replayNs, REPLAYS_PER_COST_FOR_A_MOVE * costNs(bytes));
+    }
+
+    /** Returns what the next one may build on. */
+    ImageChain foundation(int epoch) {
+        return held == null || held.chain == null ? checkpoints.foundation(epoch) : held.chain;
+    }
+
+    /** Sends an image that was built on the {@link #foundation}, and returns how many bytes that took. */
+    long send(Image image, List<Links.InFlight> logs, int epoch, long nowNs, long replayNs, long steps) {
+        imagedReplayNs = replayNs;
+        imagedSteps = steps;
+        List<byte[]> contents = new ArrayList<>(List.of(image.blob(), LayerBlob.ofBatches(logs)));
+        if (image.survivors() != null) {
+            contents.addFirst(image.survivors());
+        }
+        long bytes = contents.stream().mapToLong(content -> content.length).sum();
+        if (bytes > mostBytes()) {
+            return 0;
+        }
+        List<Layer> layers =
+                Image.select(held == null || held.chain == null ? checkpoints.builtOn() : held.layers, image.kept());
+        for (byte[] content : contents) {
+            layers.add(Layer.inMemory(epoch, incarnation + "." + offers + "." + layers.size(), content.length));
+        }
+        offer(epoch, nowNs, replayNs, layers, image.chain(), contents);
+        return bytes;
+    }
+
+    /** Tells a successor what to fetch, unless an interim has just done so. */
+    void offerIfOwed(int epoch, long nowNs) {
+        if (awaited == null) {
+            if (offerOwed && held != null) {
+                offer(epoch, nowNs, held.replayNs, held.layers, held.chain, List.of());
+            } else if (offerOwed) {
+                offer(epoch, nowNs, 0, checkpoints.committed(), null, List.of());
+            }
+            newMove = false;
+        }
+    }
+
+    private void offer(
+            int epoch,
+            long nowNs,
+            long replayNs,
+            List<Layer> layers,
+            @Nullable ImageChain chain,
+            List<byte[]> contents) {
+        var id = new StandbyState.Id(shard, incarnation, offers++);
+        awaited = new Sent(id.number(), nowNs, replayNs, layers, chain);
+        offerOwed = false;
+        newMove = false;
+        var offer = new StandbyState(id, epoch, moving, replayNs, layers, contents);
+        world.network().toHost(successor, new Direction.Prefetch(offer).toPacket());
+    }
+
+    private boolean pays(long sparedNs, long bytes, boolean busy) {
+        long costNs = costNs(bytes);
+        if (bytes > mostBytes()) {
+            return false;
+        }
+        // One that waits for a pause in the work is likely to find the queues short, and to hold nobody up.
+        return newMove
+                ? sparedNs > REPLAYS_PER_COST_FOR_A_MOVE * costNs
+                : !commitsAreQuick
+                        && sparedNs / (busy ? 2 : 1)
+                                > Math.max(LEAST_WORTH_SPARING_NS, REPLAYS_PER_COST_FOR_A_LOSS * costNs);
+    }
+
+    private long costNs(long bytes) {
+        return SENDING_NS + snapshotNs + SENDING_NS_PER_BYTE * bytes;
+    }
+
+    private boolean isDearToFetch() {
+        return SENDING_NS_PER_BYTE * checkpoints.committedBytes() > LEAST_WORTH_SPARING_NS;
+    }
+
+    /** Queues are sized by the heap, and a small heap can't take a large packet either. */
+    private long mostBytes() {
+        return Math.clamp(4 * world.tuning().queueBytes(), 1 << 20, MOST_BYTES);
+    }
+
+    /** Begins anew, with a successor that is taken to have nothing. */
+    private void follow(int node) {
+        successor = node;
+        offerOwed = node != NOBODY;
+        wantsSuccessor = false;
+        awaited = null;
+        held = null;
+        imagedReplayNs = 0;
+        imagedSteps = -1;
+    }
+}

@@ -1,0 +1,35 @@
+package idem.engine.shard;
+
+import idem.engine.calls.SharedParts;
+import idem.engine.checkpoint.Bundler;
+import idem.engine.futures.Relay;
+import idem.engine.links.Pages;
+import idem.engine.links.WriteCoalescer;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.Blobs;
+import idem.engine.ports.Network;
+import idem.engine.tasks.TaskRunner;
+import idem.engine.tasks.TaskSource;
+import idem.engine.trace.NodeTrace;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
+public record ShardEnvironment(
+        LoadedProgram program,
+        Network network,
+        WriteCoalescer conveyor,
+        Blobs blobs,
+        Bundler bundler,
+        Relay relay,
+        SharedParts sharedParts,
+        Pages pages,
+        NodeTrace trace,
+        LongSupplier nanoClock,
+        Tuning tuning) {
+
+    public TaskRunner newTaskRunner(TaskSource tasks, BooleanSupplier sliceOver) {
+        return new TaskRunner(
+                program, tasks, sliceOver, nanoClock, tuning.sliceNs(), tuning.pollQuantum(), tuning.roundTrips());
+    }
+}

@@ -1,0 +1,43 @@
+package idem.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.run.BlockedReason;
+import idem.engine.run.ExecutionState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutageTimerTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final OutageTimer outage = new OutageTimer();
+    private long nowNs;
+
+    @Test
+    void aRunInItsFifthHourWaitsForAsLongAgain() {
+        ExecutionState course = after(5 * 3600);
+        hearFor(5 * 3600 - 10);
+        assertThat(outage.favoursStartingAfresh(course)).isFalse();
+        hearFor(20);
+        assertThat(outage.favoursStartingAfresh(course)).isTrue();
+    }
+
+    @Test
+    void aPauseOfTheLeaderDoesNotCountAsWaiting() {
+        hearFor(10);
+        nowNs += 3600 * SECOND;
+        hearFor(10);
+        assertThat(outage.favoursStartingAfresh(after(1))).isFalse();
+    }
+
+    private void hearFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nowNs += SECOND;
+            outage.hear(BlockedReason.Lack.CHECKPOINT, List.of(1), nowNs);
+        }
+    }
+
+    private static ExecutionState after(long seconds) {
+        return new ExecutionState(9, 8, 0, false, 0, 0, 1000 * seconds, List.of());
+    }
+}
