@@ -21,7 +21,10 @@
     <module>runtime/verifier</module>
     <module>runtime/reference</module>
     <module>runtime/engine</module>
-    <module>runtime/cluster</module>
+    <module>runtime/transport</module>
+    <module>runtime/storage</module>
+    <module>runtime/control</module>
+    <module>runtime/node</module>
     <module>public/oasis</module>
     <module>public/testkit</module>
     <module>public/client</module>
@@ -53,7 +56,10 @@
       <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-transport</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-storage</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-control</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.idem</groupId><artifactId>idem-node</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.idem</groupId><artifactId>idem-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId><version>2.13.2</version></dependency>

@@ -9,7 +9,7 @@
     <dependency><groupId>dev.idem</groupId><artifactId>idem-engine</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
     <!-- Only the simulator of whole nodes needs it, so a user's tests are spared Netty and Ratis. -->
-    <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId><optional>true</optional></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-node</artifactId><optional>true</optional></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter-api</artifactId><version>6.1.3</version><scope>provided</scope></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-oasis</artifactId><scope>test</scope></dependency>

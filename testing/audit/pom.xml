@@ -6,7 +6,7 @@
   <description>Records what clients see while nodes fail, and checks the record against each promise.</description>
 
   <dependencies>
-    <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-node</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
   </dependencies>

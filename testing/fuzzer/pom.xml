@@ -7,7 +7,7 @@
 
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId></dependency>
-    <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-node</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
   </dependencies>

@@ -6,7 +6,7 @@
   <description>The idem command.</description>
 
   <dependencies>
-    <dependency><groupId>dev.idem</groupId><artifactId>idem-cluster</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-node</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-testkit</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId></dependency>

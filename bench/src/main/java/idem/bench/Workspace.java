@@ -1,9 +1,9 @@
 package idem.bench;
 
-import idem.cluster.local.Folders;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package idem.bench.history;
 
 import idem.bench.history.Violation.Promise;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

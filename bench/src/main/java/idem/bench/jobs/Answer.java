@@ -1,6 +1,6 @@
 package idem.bench.jobs;
 
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.workloads.Expected;
 import java.util.List;
 import java.util.Map;

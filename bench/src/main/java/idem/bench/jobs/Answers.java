@@ -1,8 +1,8 @@
 package idem.bench.jobs;
 
 import idem.api.Program;
-import idem.cluster.store.Sha256;
 import idem.cluster.transport.Build;
+import idem.cluster.transport.Sha256;
 import idem.engine.wire.RecordCodec;
 import idem.reference.Reference;
 import idem.verifier.FolderInput;

@@ -5,7 +5,7 @@ import idem.bench.history.History;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.protocol.RunStatus;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bench.history.Violation.Promise;
 import idem.bench.jobs.Answer;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.engine.run.Phase;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Outcome;

@@ -1,6 +1,6 @@
 package idem.fuzzer;
 
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.frames.ProgramThread;
 import idem.engine.host.HostSettings;

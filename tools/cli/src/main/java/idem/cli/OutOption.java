@@ -1,6 +1,6 @@
 package idem.cli;
 
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;

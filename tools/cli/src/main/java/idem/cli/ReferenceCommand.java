@@ -2,7 +2,7 @@ package idem.cli;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Manifest;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;

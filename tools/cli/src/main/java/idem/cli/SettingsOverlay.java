@@ -3,7 +3,7 @@ package idem.cli;
 import idem.api.Csv;
 import idem.api.Input;
 import idem.api.InputFile;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

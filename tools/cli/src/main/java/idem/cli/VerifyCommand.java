@@ -12,7 +12,7 @@ import idem.cli.report.Json;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.Table;
 import idem.cluster.ledger.InputHashes;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
 import idem.verifier.FolderInput;

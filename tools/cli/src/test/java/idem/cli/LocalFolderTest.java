@@ -2,8 +2,8 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.local.Folders;
 import idem.cluster.local.LocalRoll;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,10 +1,10 @@
 package idem.cli;
 
 import idem.cluster.node.Node;
-import idem.cluster.store.Sha256;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Sha256;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
 import java.io.IOException;

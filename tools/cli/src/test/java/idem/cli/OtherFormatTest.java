@@ -4,7 +4,7 @@ import static idem.cli.OldCluster.hashesIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.OldCluster.Run;
-import idem.cluster.local.Folders;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.dashboard.Lookout;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.local.Folders;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;

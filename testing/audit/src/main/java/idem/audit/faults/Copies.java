@@ -3,7 +3,7 @@ package idem.audit.faults;
 import idem.audit.record.Observation;
 import idem.audit.record.Promise;
 import idem.cluster.local.LocalNode;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -11,7 +11,7 @@ import idem.cluster.node.DiskReader;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.util.HashMap;

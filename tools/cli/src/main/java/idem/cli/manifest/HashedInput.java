@@ -2,7 +2,7 @@ package idem.cli.manifest;
 
 import idem.api.Input;
 import idem.api.InvalidInputException;
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import idem.verifier.FolderInput;
 import java.io.UncheckedIOException;
 import java.util.List;

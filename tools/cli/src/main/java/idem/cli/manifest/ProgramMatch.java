@@ -1,6 +1,6 @@
 package idem.cli.manifest;
 
-import idem.cluster.store.Sha256;
+import idem.cluster.transport.Sha256;
 import java.util.ArrayList;
 import java.util.List;
 

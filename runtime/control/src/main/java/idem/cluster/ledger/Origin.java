@@ -1,0 +1,83 @@
+package idem.cluster.ledger;
+
+import idem.cluster.transport.Build;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.stored.Tag;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What a run was made from, kept so that its results can be checked against the reference later.
+ *
+ * @param jar the program as it was submitted
+ * @param codeSha256 of the classes that passed the check, which covers libraries outside the jar too
+ * @param inputs an encoded {@link InputHashes}, which has no bound and so stays out of the log
+ * @param build the only one that may run it, as {@link idem.cluster.transport.Build#describe} puts it
+ * @param submittedAtMillis by the client's wall clock; it is only ever shown
+ */
+public record Origin(
+        @Tag(1) String name,
+        @Tag(2) BlobRef jar,
+        @Tag(3) String codeSha256,
+        @Tag(4) BlobRef inputs,
+        @Tag(5) String jdk,
+        @Tag(6) String build,
+        @Tag(7) long submittedAtMillis,
+        @Tag(20) RunOptions booking) {
+    private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
+
+    /** Of a run that a recovery knows only by its results. */
+    public static final Origin UNKNOWN =
+            new Origin("unknown", NO_BLOB, NO_BLOB.sha256(), NO_BLOB, "unknown", "unknown", 0);
+
+    public Origin {
+        booking = Objects.requireNonNullElse(booking, RunOptions.NONE);
+    }
+
+    public Origin(
+            String name,
+            BlobRef jar,
+            String codeSha256,
+            BlobRef inputs,
+            String jdk,
+            String build,
+            long submittedAtMillis) {
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, RunOptions.NONE);
+    }
+
+    /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
+    public static String codeSha256Of(CheckedProgram program) {
+        byte[] entry = program.originals().entryClass().getBytes(StandardCharsets.UTF_8);
+        return Sha256.ofAll(Stream.concat(Stream.of(entry), program.classes().values().stream())
+                .toList());
+    }
+
+    /** Returns what the run is called: the name that it was given, or else its program's. */
+    public String title() {
+        return booking.name().isEmpty() ? name : booking.name();
+    }
+
+    /** Leaves out those that are unknown. */
+    public Stream<BlobRef> blobs() {
+        return Stream.of(jar, inputs).filter(Origin::isKnown);
+    }
+
+    public static boolean isKnown(BlobRef blob) {
+        return !blob.sha256().equals(NO_BLOB.sha256());
+    }
+
+    /** Says whether this build can carry the run on. If not, no node loads it, and the leader fails it. */
+    public boolean isOfThisBuild() {
+        return build.equals(Build.describe());
+    }
+
+    public Origin withBlobs(UnaryOperator<BlobRef> change) {
+        return new Origin(
+                name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis, booking);
+    }
+}

@@ -1,0 +1,93 @@
+package idem.cluster.logs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import idem.cluster.transport.Sha256;
+import idem.engine.wire.MalformedException;
+import idem.engine.wire.RecordCodec;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gzipped {@link LogPage} for each of the latest runs that logged. A log can be had again by running the program, so
+ * nothing here is synced, and no trouble with a file stops a node.
+ */
+final class LogFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+    private static final RecordCodec<LogPage> PAGES = RecordCodec.of(LogPage.class);
+    private static final int MOST_RUNS = 1000;
+
+    private final Path folder;
+    private final long mostBytes;
+    private boolean isFailing;
+
+    LogFolder(Path folder, long mostBytes) {
+        this.folder = folder;
+        this.mostBytes = mostBytes;
+    }
+
+    Optional<LogPage> read(String run) {
+        try (InputStream file = Files.newInputStream(fileOf(run));
+                InputStream in = new GZIPInputStream(file)) {
+            return Optional.of(PAGES.decode(in.readAllBytes()));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException | MalformedException e) {
+            LOG.warn("can't read this node's part of the log of run {}: {}", run, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    synchronized void write(String run, LogPage page) {
+        try {
+            Path next = Files.createDirectories(folder).resolve("next");
+            try (OutputStream file = Files.newOutputStream(next);
+                    OutputStream out = new GZIPOutputStream(file, 1 << 16)) {
+                out.write(PAGES.encode(page));
+            }
+            Files.move(next, fileOf(run), StandardCopyOption.ATOMIC_MOVE);
+            deleteOldest();
+            isFailing = false;
+        } catch (IOException e) {
+            if (!isFailing) {
+                LOG.warn("can't store programs' logs in {}: {}", folder, e.toString());
+            }
+            isFailing = true;
+        }
+    }
+
+    private void deleteOldest() throws IOException {
+        List<File> latestFirst;
+        try (Stream<Path> files = Files.list(folder)) {
+            latestFirst = files.map(Path::toFile)
+                    .sorted(Comparator.comparingLong(File::lastModified).reversed())
+                    .toList();
+        }
+        long bytes = 0;
+        for (int i = 0; i < latestFirst.size(); i++) {
+            bytes += latestFirst.get(i).length();
+            if (i >= MOST_RUNS || bytes > mostBytes) {
+                Files.delete(latestFirst.get(i).toPath());
+            }
+        }
+    }
+
+    /** An identity comes from a client, so it is not trusted as a file's name. */
+    private Path fileOf(String run) {
+        return folder.resolve(Sha256.of(run.getBytes(UTF_8)));
+    }
+}

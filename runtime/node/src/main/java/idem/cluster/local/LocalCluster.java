@@ -1,0 +1,568 @@
+package idem.cluster.local;
+
+import idem.cluster.client.AwakeDeadline;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.node.FolderFormat;
+import idem.cluster.node.Node;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.store.Folders;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.BootstrapToken;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.FaultInjection;
+import idem.cluster.transport.Faults;
+import idem.cluster.transport.FolderStamp;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The nodes of a cluster, as processes on this machine. It is thread-safe, and its methods block.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.start(5, NodeOptions.sharing(5));
+ *         ClusterClient client = ClusterClient.connect(cluster.config())) {
+ *     cluster.node(2).wipe();
+ *     cluster.restart(cluster.node(2));
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+
+    /** A start is allowed so many times an injected delay on top. */
+    private static final int TRIPS_TO_START = 100;
+
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
+    private static final int PROBE_TIMEOUT_MS = 1_000;
+    private static final String FOUNDED = "founded";
+
+    /** A thousand JVMs that start at once are all too slow to answer each other. */
+    private static final int STARTS_AT_ONCE = Math.max(Runtime.getRuntime().availableProcessors(), 5);
+
+    private final Path folder;
+    private final boolean temporary;
+    private final ClusterConfig config;
+    private final NodeOptions options;
+    private final Lifetime lifetime;
+    private final List<LocalNode> nodes = new ArrayList<>();
+    private final Transport transport;
+    private final Thread onExit = new Thread(this::stop, "idem-stop-nodes");
+    /** The nodes that closing kills: those that this object has started. */
+    private final Set<LocalNode> started = new HashSet<>();
+
+    private boolean stopped;
+    private boolean folderKept;
+
+    private LocalCluster(Path folder, boolean temporary, NodeOptions options, Lifetime lifetime) throws IOException {
+        this.folder = folder.toAbsolutePath();
+        this.temporary = temporary;
+        this.config = ClusterConfig.load(folder);
+        this.options = options;
+        this.lifetime = lifetime;
+        nodes.addAll(LocalRoll.nodesIn(this.folder, config));
+        transport = Transport.client(config);
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    /** Starts a new cluster in a temporary folder, which closing deletes, and waits until every node has joined. */
+    public static LocalCluster start(int nodes, NodeOptions options) throws IOException, InterruptedException {
+        return start(nodes, options, false);
+    }
+
+    /** Does the same, with TLS if it is asked for. */
+    public static LocalCluster start(int nodes, NodeOptions options, boolean tls)
+            throws IOException, InterruptedException {
+        List<Address> addresses = FreePorts.onLoopback(nodes);
+        Path folder = Files.createTempDirectory("idem-");
+        ClusterConfig.create(folder, addresses, tls);
+        return new LocalCluster(folder, true, options, Lifetime.TIED).startAll();
+    }
+
+    /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
+    public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
+            throws IOException, InterruptedException {
+        try (var _ = lockToStart(folder)) {
+            var cluster = new LocalCluster(folder, false, options, lifetime);
+            if (cluster.isOnlyACopy()) {
+                throw new IOException(cluster.withoutData());
+            }
+            return cluster.startAll();
+        }
+    }
+
+    /**
+     * Does the same, but if the cluster has been up before, the nodes that can start are kept although others can't.
+     *
+     * @param onFailure is told why for each of those others, or why the nodes did not all join
+     * @throws IOException if not one node is running
+     */
+    public static LocalCluster resume(Path folder, NodeOptions options, Lifetime lifetime, Consumer<String> onFailure)
+            throws IOException, InterruptedException {
+        try (var _ = lockToStart(folder)) {
+            var cluster = new LocalCluster(folder, false, options, lifetime);
+            return hasBeenUp(folder) || cluster.isOnlyACopy() ? cluster.startAsMany(onFailure) : cluster.startAll();
+        }
+    }
+
+    /**
+     * Starts more nodes of a cluster that is up, for good, and returns them once they have joined. The others are left
+     * alone, since they may have been started by hand. If it fails, those that have opened their ports stay members, and are left running.
+     */
+    public static List<LocalNode> grow(Path folder, int count, NodeOptions options)
+            throws IOException, InterruptedException {
+        try (var _ = FolderLock.take(folder)) {
+            List<Address> addresses = new ArrayList<>();
+            while (addresses.size() < count) {
+                addresses.add(LocalRoll.add(folder));
+            }
+            return startAdded(folder, addresses, options);
+        }
+    }
+
+    private static List<LocalNode> startAdded(Path folder, List<Address> addresses, NodeOptions options)
+            throws IOException, InterruptedException {
+        try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
+            List<String> failures = cluster.launchEach(added);
+            // One that has opened its port may have a seat and results by now.
+            cluster.leaveRunning();
+            List<LocalNode> running = new ArrayList<>();
+            for (LocalNode node : added) {
+                if (node.process().isPresent()) {
+                    running.add(node);
+                } else if (!node.hasListened()) {
+                    LocalRoll.strikeOff(folder, node.address());
+                }
+            }
+            try {
+                if (failures.isEmpty()) {
+                    cluster.awaitJoined(added, _ -> true);
+                }
+            } catch (IOException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+            if (!failures.isEmpty()) {
+                throw new IOException(failures.getFirst()
+                        + running.stream()
+                                .map(node -> "; " + node.address() + " left running")
+                                .collect(Collectors.joining()));
+            }
+            return added;
+        }
+    }
+
+    /**
+     * Starts those nodes of a cluster that are not running, for good, without waiting for a leader. Returns why each node that did not start failed to.
+     */
+    public static List<String> startSurvivors(Path folder, NodeOptions options)
+            throws IOException, InterruptedException {
+        try (var _ = lockToStart(folder);
+                var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+            if (cluster.isOnlyACopy()) {
+                return List.of(folder + " is a copy without any founder's data, so no node was started from it");
+            }
+            List<String> failures = cluster.launchEach();
+            cluster.leaveRunning();
+            cluster.stampAsOwn();
+            return failures;
+        }
+    }
+
+    /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
+    public static boolean hasBeenUp(Path folder) {
+        // A client's copy may have the mark too.
+        return isMarkedAsFounded(folder) && NodeFiles.anyAreIn(folder);
+    }
+
+    static boolean isMarkedAsFounded(Path folder) {
+        return Files.exists(folder.resolve(FOUNDED));
+    }
+
+    /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
+    public static long stopAll(Path folder) throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.load(folder);
+        try (var _ = FolderLock.take(folder)) {
+            List<LocalNode> nodes = LocalRoll.nodesIn(folder, config);
+            long running =
+                    nodes.stream().filter(node -> node.process().isPresent()).count();
+            kill(nodes);
+            return running;
+        }
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    /** Returns the folder that {@code --cluster} takes. */
+    public Path folder() {
+        return folder;
+    }
+
+    public List<LocalNode> nodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public LocalNode node(int index) {
+        return nodes.get(index);
+    }
+
+    public LocalNode nodeAt(Address address) {
+        return nodes.stream()
+                .filter(node -> node.address().equals(address))
+                .findAny()
+                .orElseThrow();
+    }
+
+    /** Kills a node if it is running, and starts it on whatever is in its folder. Returns once it listens. */
+    public void restart(LocalNode node) throws IOException, InterruptedException {
+        node.kill();
+        launch(node);
+        awaitListening(node);
+    }
+
+    /** Replaces the faults on a node's links. Like {@link #resetConnections}, it needs {@link NodeOptions#withFaults}. */
+    public CompletableFuture<?> inject(LocalNode node, Faults faults) {
+        return FaultInjection.set(transport, node.address(), faults);
+    }
+
+    public CompletableFuture<?> resetConnections(LocalNode node) {
+        return FaultInjection.resetConnections(transport, node.address());
+    }
+
+    /** Gives up the nodes that have been started, so that closing spares them. Only detached ones outlive this process. */
+    public synchronized void leaveRunning() {
+        started.clear();
+    }
+
+    /** Says whether a temporary folder is to outlive the nodes, as it must while it has the only copy of something. */
+    public synchronized void keepFolder(boolean kept) {
+        folderKept = kept;
+    }
+
+    @Override
+    public void close() {
+        stop();
+        transport.close();
+        try {
+            Runtime.getRuntime().removeShutdownHook(onExit);
+        } catch (IllegalStateException exiting) {
+            // The hook has started, and finds nothing left to do.
+        }
+    }
+
+    private LocalCluster startAll() throws IOException, InterruptedException {
+        try {
+            foundOnce();
+            launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
+            awaitJoined(nodes, ClusterStatus::seated);
+            return this;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private LocalCluster startAsMany(Consumer<String> onFailure) throws IOException, InterruptedException {
+        try {
+            List<String> failures = isOnlyACopy() ? launchThoseWithData() : launchAndJoin();
+            if (!failures.isEmpty()
+                    && nodes.stream().allMatch(node -> node.process().isEmpty())) {
+                throw new IOException(failures.getFirst());
+            }
+            failures.forEach(onFailure);
+            return this;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private List<String> launchAndJoin() throws IOException, InterruptedException {
+        List<String> failures = launchEach();
+        stampAsOwn();
+        if (failures.isEmpty()) {
+            try {
+                awaitJoined(nodes, ClusterStatus::seated);
+            } catch (IOException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+        }
+        return !failures.isEmpty() && strikeOffRemoved() ? launchAndJoin() : failures;
+    }
+
+    /** Forgets the nodes that have been turned away since they were removed with a copy of the folder. Says whether there were any. */
+    private boolean strikeOffRemoved() throws IOException {
+        List<LocalNode> stopped = nodes.stream()
+                .filter(node -> node.process().isEmpty() && node.hasListened())
+                .toList();
+        if (stopped.isEmpty() || nodes.stream().allMatch(node -> node.process().isEmpty())) {
+            return false;
+        }
+        List<LocalNode> removed;
+        try (ClusterClient client = ClusterClient.connect(config, ELECTION_PATIENCE)) {
+            ClusterStatus status = client.status();
+            removed = stopped.stream()
+                    .filter(node -> wasRemoved(node.address(), status))
+                    .toList();
+        } catch (ClusterException noLeader) {
+            return false;
+        }
+        for (LocalNode node : removed) {
+            LocalRoll.strikeOff(folder, node.address());
+        }
+        return nodes.removeAll(removed);
+    }
+
+    /** An empty disk may have joined at the address since. */
+    private static boolean wasRemoved(Address address, ClusterStatus status) {
+        List<NodeState> disks = status.nodes().stream()
+                .filter(node -> node.address().equals(address))
+                .map(NodeRecord::standing)
+                .toList();
+        return disks.contains(NodeState.REMOVED) && disks.stream().allMatch(NodeState::isRetired);
+    }
+
+    /** A copy may have added nodes of its own. Returns why the others were not started, first. */
+    private List<String> launchThoseWithData() throws IOException, InterruptedException {
+        List<LocalNode> own = nodes.stream().filter(LocalNode::hasData).toList();
+        String taken = config.founders().stream()
+                .filter(LocalCluster::answersAt)
+                .findFirst()
+                .map(address -> " (and its nodes can't listen on " + address + ", which is in use)")
+                .orElse("");
+        List<String> failures = new ArrayList<>();
+        failures.add(
+                own.isEmpty()
+                        ? withoutData() + taken
+                        : folder
+                                + " is a copy without any founder's data, so only the nodes that have data there were started");
+        failures.addAll(
+                launchEach(own.stream().filter(node -> node.process().isEmpty()).toList()));
+        return failures;
+    }
+
+    private static boolean answersAt(Address address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), PROBE_TIMEOUT_MS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private String withoutData() {
+        return folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
+                + " the nodes where their data is, or make another cluster in a new folder";
+    }
+
+    /** Starts the nodes that are down, and returns why each that did not start failed to. */
+    private List<String> launchEach() throws IOException, InterruptedException {
+        return launchEach(
+                nodes.stream().filter(node -> node.process().isEmpty()).toList());
+    }
+
+    private List<String> launchEach(List<LocalNode> down) throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        for (int first = 0; first < down.size(); first += STARTS_AT_ONCE) {
+            List<LocalNode> launched = new ArrayList<>();
+            for (LocalNode node : down.subList(first, Math.min(first + STARTS_AT_ONCE, down.size()))) {
+                try {
+                    launch(node);
+                    launched.add(node);
+                } catch (IOException e) {
+                    failures.add("the node at " + node.address() + " can't be started: " + e);
+                }
+            }
+            for (LocalNode node : launched) {
+                try {
+                    awaitListening(node);
+                } catch (IOException e) {
+                    failures.add(String.valueOf(e.getMessage()));
+                }
+            }
+        }
+        return failures;
+    }
+
+    /** Empty nodes that were started from a client's copy would take the true ones' ports. */
+    private boolean isOnlyACopy() throws IOException {
+        return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && node.hasData())
+                && !isStampedAsOwn()
+                && !BootstrapToken.isHeldBy(folder);
+    }
+
+    private boolean isStampedAsOwn() throws IOException {
+        return isMarkedAsFounded(folder)
+                && FolderStamp.isIn(Files.readString(folder.resolve(FOUNDED), StandardCharsets.ISO_8859_1), folder);
+    }
+
+    /** A folder that has been restored or moved elsewhere is the cluster's own once its founders have run there. */
+    private void stampAsOwn() {
+        try {
+            if (!isStampedAsOwn()
+                    && nodes.stream()
+                            .anyMatch(node -> config.founders().contains(node.address())
+                                    && node.process().isPresent())) {
+                Files.writeString(folder.resolve(FOUNDED), "\n" + FolderStamp.of(folder), StandardOpenOption.APPEND);
+            }
+        } catch (IOException _) {
+            // The stamp matters only if every founder's data is lost before the next start, so the nodes stay up.
+        }
+    }
+
+    /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
+    private static FolderLock lockToStart(Path folder) throws IOException, InterruptedException {
+        for (LocalNode node : LocalRoll.nodesIn(folder, ClusterConfig.load(folder))) {
+            if (Files.isReadable(node.data())) {
+                FolderFormat.require(node.data());
+            }
+        }
+        return FolderLock.take(folder);
+    }
+
+    /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
+    private synchronized void foundOnce() throws IOException {
+        Path mark = folder.resolve(FOUNDED);
+        if (hasBeenUp(folder)) {
+            return;
+        }
+        if (BootstrapToken.isHeldBy(folder) && !Files.exists(mark)) {
+            for (LocalNode node : nodes.subList(0, config.founders().size())) {
+                Node.format(config, node.address(), node.data());
+            }
+        } else if (nodes.stream().noneMatch(node -> Files.exists(node.data()))) {
+            throw new IOException(withoutData());
+        }
+        if (!Files.exists(mark)) {
+            Files.writeString(mark, FolderStamp.of(folder), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        }
+        BootstrapToken.useUp(folder);
+    }
+
+    private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {
+
+        for (int i = 0; i < down.size() + STARTS_AT_ONCE; i++) {
+            if (i >= STARTS_AT_ONCE) {
+                awaitListening(down.get(i - STARTS_AT_ONCE));
+            }
+            if (i < down.size()) {
+                launch(down.get(i));
+            }
+        }
+    }
+
+    private synchronized void launch(LocalNode node) throws IOException {
+        if (stopped) {
+            throw new IOException("the cluster has been stopped");
+        }
+        started.add(node);
+        node.launch(folder, options, lifetime, nodes.size());
+    }
+
+    private void awaitListening(LocalNode node) throws IOException, InterruptedException {
+        AwakeDeadline deadline = new AwakeDeadline(startTimeout());
+        while (!node.isListening()) {
+            pauseUnlessLate(deadline, "the node at " + node.address() + " did not open its port");
+        }
+        Faults faults = options.faults();
+        while (faults != null
+                && node.isListening()
+                && !inject(node, faults).handle((_, error) -> error == null).join()) {
+            pauseUnlessLate(deadline, "the node at " + node.address() + " did not answer");
+        }
+    }
+
+    private void awaitJoined(List<LocalNode> awaited, Predicate<ClusterStatus> ready)
+            throws IOException, InterruptedException {
+        AwakeDeadline deadline = new AwakeDeadline(startTimeout());
+        // Data folders from before a recovery must come up too, so that they can be recovered again.
+        try (ClusterClient client = ClusterClient.connect(config.in(ClusterGeneration.FIRST), Duration.ofSeconds(1))) {
+            while (!haveJoined(awaited, ready, client)) {
+                pauseUnlessLate(deadline, "the " + awaited.size() + " nodes did not all join");
+                // Each answer lists every node.
+                Thread.sleep(nodes.size() / 2);
+            }
+        }
+    }
+
+    private static boolean haveJoined(List<LocalNode> nodes, Predicate<ClusterStatus> ready, ClusterClient client)
+            throws IOException {
+        for (LocalNode node : nodes) {
+            var _ = node.isListening();
+        }
+        try {
+            ClusterStatus status = client.status();
+            Set<Address> live = status.live().stream().map(NodeRecord::address).collect(Collectors.toSet());
+            return ready.test(status) && nodes.stream().map(LocalNode::address).allMatch(live::contains);
+        } catch (ClusterException noLeaderYet) {
+            return false;
+        }
+    }
+
+    private Duration startTimeout() {
+        Faults faults = Objects.requireNonNullElse(options.faults(), Faults.NONE);
+        return START_TIMEOUT.plus(TRIPS_TO_START * (faults.delayMicros() + faults.jitterMicros()), ChronoUnit.MICROS);
+    }
+
+    private void pauseUnlessLate(AwakeDeadline deadline, String what) throws IOException, InterruptedException {
+        if (deadline.hasPassed()) {
+            throw new IOException(what + " within " + startTimeout().toSeconds()
+                    + " s; see the nodes' logs in a cluster folder that you keep, or try fewer nodes;"
+                    + " if data folders were lost, see `idem cluster recover`");
+        }
+        Thread.sleep(POLL);
+    }
+
+    private synchronized void stop() {
+        stopped = true;
+        boolean interrupted = Thread.interrupted();
+        try {
+            kill(started);
+            if (temporary && !folderKept) {
+                Folders.delete(folder);
+            }
+        } catch (InterruptedException e) {
+            interrupted = true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    static void kill(Collection<LocalNode> nodes) throws InterruptedException {
+        nodes.forEach(LocalNode::signalKill);
+        for (LocalNode node : nodes) {
+            node.kill();
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package idem.cluster.node;
+
+import idem.cluster.consensus.ratis.OfflineVoterReader;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.DiskContents;
+import idem.cluster.store.DurableFiles;
+import idem.cluster.store.Folders;
+import idem.cluster.transport.BadSetupException;
+import idem.cluster.upgrade.Importer;
+import idem.engine.ports.BlobRef;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Reads a data folder without locking or changing it, whether or not a node is running on it. */
+public record DiskReader(Path root) {
+    public boolean isDataFolder() {
+        return Stream.of(DataFolder.indexIn(root), DataFolder.controlIn(root), DataFolder.blobsIn(root))
+                .anyMatch(Files::exists);
+    }
+
+    public DiskContents contents() throws IOException {
+        FolderFormat.require(root);
+        if (FolderFormat.of(root) < FolderFormat.CURRENT) {
+            return contentsOfOldFolder();
+        }
+        if (Importer.isUnfinished(root)) {
+            throw new BadSetupException(
+                    root + " is being imported into this build's format; start its node, which finishes that");
+        }
+        return contents(this, new ArrayList<>());
+    }
+
+    /** Imports the records into a scratch folder, and reads those. */
+    private DiskContents contentsOfOldFolder() throws IOException {
+        Importer old = Importer.read(root);
+        Path scratch = Files.createTempDirectory("idem-import");
+        try {
+            old.writeTo(scratch);
+            List<String> unreadable = new ArrayList<>(old.failures());
+            unreadable.addAll(old.damaged());
+            DiskContents contents = new DiskReader(scratch).contents(this, unreadable);
+            if (contents.runs().isEmpty() && !old.failures().isEmpty()) {
+                throw new BadSetupException(root + " was written by another build of Idem, and this one can't read "
+                        + String.join(", ", old.failures()) + "; check the disk, or use that build");
+            }
+            return contents;
+        } finally {
+            Folders.delete(scratch);
+        }
+    }
+
+    /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
+    private DiskContents contents(DiskReader blobs, List<String> unreadable) {
+        List<OfflineVoterReader> seats = OfflineVoterReader.readAll(DataFolder.controlIn(root));
+        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
+        // The index comes after the seats, whose runs may be moving into it.
+        List<RunListing> indexed =
+                ResultIndex.read(DataFolder.indexIn(root), unreadable::add).toList();
+        return new DiskContents(
+                RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
+                blobs.hashes(unreadable),
+                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
+                seats.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
+                unreadable);
+    }
+
+    /** Returns those of some hashes for which the folder has a copy with the right bytes. */
+    List<String> intact(List<String> hashes) {
+        return hashes.stream().filter(copies()::isIntact).toList();
+    }
+
+    /** Returns a blob's bytes, if the folder has a copy that matches its hash. */
+    public Optional<byte[]> read(BlobRef blob) {
+        return copies().read(blob.sha256());
+    }
+
+    private Set<String> hashes(List<String> unreadable) {
+        try {
+            return copies().hashes();
+        } catch (IOException | UncheckedIOException e) {
+            unreadable.add(DataFolder.blobsIn(root).toString());
+            return Set.of();
+        }
+    }
+
+    private DurableFiles copies() {
+        return new DurableFiles(DataFolder.blobsIn(root));
+    }
+}

@@ -1,0 +1,271 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.store.Folders;
+import idem.cluster.store.ResultLabel;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Sha256;
+import idem.cluster.transport.Transport;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Recoveries of real nodes whose control group is beyond what docs/failures.md says that it survives. */
+@Execution(ExecutionMode.CONCURRENT)
+class LostGroupTest {
+    private static final Map<String, String> SQUARES = Map.of("square-1", "1", "square-2", "4", "square-3", "9");
+
+    @TempDir
+    Path root;
+
+    public static final class Squares implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("square-*");
+            wiring.create("squarer", RunsTest.Task.class, () -> publishSquares(results))
+                    .start();
+        }
+    }
+
+    public static final class SquaresAndThenNoEnd implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("square-*");
+            wiring.create("squarer", RunsTest.Task.class, () -> {
+                        publishSquares(results);
+                        for (long value = 1; value != 0; ) {
+                            value = value * 3 | 1;
+                        }
+                    })
+                    .start();
+        }
+    }
+
+    @Test
+    void twoOfFiveVotersGiveBackTheResultsAndTheOtherThreeNeverLeadAgain() throws Exception {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            RunStatus run = finish(cluster);
+            InProcessCluster.await(() -> holders(cluster).size() >= 3);
+            Address holder = holders(cluster).getFirst();
+            List<Address> lost = cluster.addresses().stream()
+                    .filter(node -> !node.equals(holder))
+                    .limit(3)
+                    .toList();
+            cluster.kill(lost);
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+
+            Recovery.Report report = recover(cluster);
+            assertThat(report.found().silent()).containsExactlyInAnyOrderElementsOf(lost);
+            assertThat(report.status().runs()).singleElement().satisfies(found -> {
+                assertThat(found.identity()).isEqualTo(run.identity());
+                assertThat(found.phase()).isEqualTo(Phase.FINISHED);
+                assertThat(found.unconfirmed()).isEmpty();
+            });
+            assertThat(fetchAll(cluster, run.id())).isEqualTo(SQUARES);
+            RunStatus later = finish(cluster);
+            assertThat(later.id()).isGreaterThan(1000);
+
+            cluster.start(lost);
+            cluster.awaitSettled(5);
+            cluster.kill(cluster.addresses());
+            cluster.start(cluster.addresses());
+            assertThat(cluster.client.status().runs()).extracting(RunStatus::id).containsExactly(run.id(), later.id());
+            assertThat(fetchAll(cluster, run.id())).isEqualTo(SQUARES);
+        }
+    }
+
+    @Test
+    void threeNodesComeBackWithOneDeadAndAnotherRebootedAndARunThatWasRunningIsNotResumed() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            long run = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == SQUARES.size());
+            cluster.kill(cluster.addresses().subList(0, 2));
+            cluster.start(cluster.addresses().subList(1, 2));
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+
+            assertThat(recover(cluster).status().runs()).singleElement().satisfies(found -> {
+                assertThat(found.phase()).isEqualTo(Phase.FAILED);
+                assertThat(found.error()).contains("submit it again");
+            });
+            assertThat(fetchAll(cluster, run)).isEqualTo(SQUARES);
+            assertThat(fetchAll(cluster, finish(cluster).id())).isEqualTo(SQUARES);
+        }
+    }
+
+    @Test
+    void resultsOutliveEverySeatAndAreUnconfirmedUntilALeaderHasVouchedForThem() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            RunStatus vouched = finish(cluster);
+            InProcessCluster.await(() -> cluster.addresses().stream()
+                    .allMatch(node -> ResultIndex.read(cluster.data(node).resolve("index"))
+                            .anyMatch(run -> run.stop() != null)));
+            assertThat(ResultIndex.read(
+                                    cluster.data(cluster.addresses().getLast()).resolve("index"))
+                            .filter(run -> run.identity().equals(vouched.identity()))
+                            .flatMap(run -> run.unconfirmed().stream())
+                            .map(SavedResult::name))
+                    .as("the names that came with the bytes")
+                    .containsAll(SQUARES.keySet());
+            cluster.kill(cluster.addresses());
+            for (Address node : cluster.addresses()) {
+                Folders.delete(cluster.data(node).resolve("control"));
+            }
+            // The leader fell after this result had been stored, and before it was recorded.
+            new ResultIndex(cluster.data(cluster.addresses().getFirst()).resolve("index"))
+                    .label(new ResultLabel(2, "later", "late"), new BlobRef(Sha256.of(new byte[] {'4'}), 1, List.of()));
+            cluster.start(cluster.addresses());
+
+            assertThat(recover(cluster).status().runs())
+                    .extracting(RunStatus::identity, RunStatus::phase, RunStatus::unconfirmed)
+                    .containsExactly(
+                            tuple(vouched.identity(), Phase.FINISHED, Set.of()),
+                            tuple("later", Phase.FAILED, Set.of("late")));
+            assertThat(fetchAll(cluster, 1)).isEqualTo(SQUARES);
+            assertThat(fetchAll(cluster, 2)).isEqualTo(Map.of("late", "4"));
+        }
+    }
+
+    @Test
+    void aMajorityThatWasOnlyCutOffIsFencedWhenItIsMetAndItsRunsCanBeAdded() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.record("before");
+            Address alone = cluster.addresses().getFirst();
+            List<Address> majority = cluster.addresses().subList(1, 3);
+            InProcessCluster.await(() -> !contentsOf(cluster, alone).runs().isEmpty());
+            cluster.kill(List.of(alone));
+            RunStatus unseen = finish(cluster);
+            cluster.kill(majority);
+            cluster.start(List.of(alone));
+            ClusterGeneration era = recover(cluster).status().era();
+            cluster.record("after");
+
+            cluster.kill(List.of(alone));
+            cluster.start(majority);
+            // Nothing can fence a majority that meets no recovered node. It needs only an answer at the third address.
+            Path recovered = cluster.backUp(alone);
+            cluster.wipe(alone);
+            cluster.start(List.of(alone));
+            cluster.awaitStatus(status -> status.era().equals(ClusterGeneration.FIRST)
+                    && status.live().size() == 3);
+            cluster.kill(List.of(alone));
+            cluster.restore(alone, recovered);
+            cluster.start(List.of(alone));
+
+            cluster.awaitStatus(status -> status.era().equals(era)
+                    && status.live().size() == 3
+                    && status.forgotten().equals(List.of(unseen.identity())));
+            assertThat(cluster.recorded()).containsExactly("before", "after");
+            ClusterStatus again = recover(cluster).status();
+            assertThat(again.era()).isEqualTo(era);
+            assertThat(again.forgotten()).isEmpty();
+            assertThat(fetchAll(cluster, unseen.id())).isEqualTo(SQUARES);
+        }
+    }
+
+    @Test
+    void aRecoveryThatStopsAfterFoundingItsGroupServesNobodyAndCanBeMadeAgain() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            RunStatus run = finish(cluster);
+            Address node = cluster.addresses().getFirst();
+            ClusterGeneration era = ClusterGeneration.FIRST.next();
+            try (Transport transport = Transport.client(cluster.config)) {
+                Calls calls = new Calls(transport);
+                for (Request step : List.of(new Request.EnterEra(era), new Request.FoundGroup(era))) {
+                    InProcessCluster.await(() -> calls.send(node, step, Duration.ofSeconds(1))
+                            .handle((reply, _) -> reply != null && !(reply instanceof Reply.NotYet))
+                            .join());
+                }
+            }
+            InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
+                    && why.contains("idem cluster recover"));
+
+            assertThat(recover(cluster).status().era().number()).isEqualTo(2);
+            assertThat(fetchAll(cluster, run.id())).isEqualTo(SQUARES);
+        }
+    }
+
+    @Test
+    void theReportNamesADamagedSeatThoughThatHasBeenSetAside() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            cluster.kill(cluster.addresses());
+            Path snapshots = cluster.data(cluster.addresses().getFirst())
+                    .resolve("control/0-0/00000000-0000-0000-0000-000000000001/sm");
+            Files.writeString(snapshots.resolve("snapshot.1_99"), "damaged");
+            cluster.start(cluster.addresses());
+
+            assertThat(recover(cluster).kept().unreadable())
+                    .singleElement()
+                    .asString()
+                    .contains("snapshot.1_99");
+        }
+    }
+
+    static void publishSquares(Publisher results) {
+        for (int n = 1; n <= 3; n++) {
+            results.publish("square-" + n, Integer.toString(n * n));
+        }
+    }
+
+    private static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            return recovery.carryOut(0);
+        }
+    }
+
+    private static RunStatus finish(InProcessCluster cluster) {
+        return cluster.client.await(RunsTest.submit(cluster, Squares.class), _ -> {}, _ -> {});
+    }
+
+    private static Map<String, String> fetchAll(InProcessCluster cluster, long run) {
+        return cluster.client.results(run).stream()
+                .collect(Collectors.toMap(
+                        SavedResult::name,
+                        result -> new String(cluster.client.fetch(result.blob()), StandardCharsets.UTF_8)));
+    }
+
+    /** Lists the nodes that hold every result of the first run. */
+    private static List<Address> holders(InProcessCluster cluster) {
+        List<String> hashes = cluster.client.results(1).stream()
+                .map(result -> result.blob().sha256())
+                .toList();
+        return cluster.addresses().stream()
+                .filter(node -> contentsOf(cluster, node).copies().containsAll(hashes))
+                .toList();
+    }
+
+    private static DiskContents contentsOf(InProcessCluster cluster, Address node) {
+        try {
+            return new DiskReader(cluster.data(node)).contents();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.bugs.OpenBug;
+import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.store.Folders;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.FreePorts;
+import idem.engine.wire.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk returns to a cluster that was restored from a backup. The nodes are real, and may be too slow to show the bug. */
+class ReturningDiskTest {
+    private static final Duration TIME_TO_SHOW = Duration.ofSeconds(10);
+
+    @TempDir
+    Path root;
+
+    /** The backup is from before a recovery, which the returning node had followed. */
+    @Test
+    void aDiskOfAnEraThatHasNoGroupDoesNotStopAWorkingCluster() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address returning = cluster.newAddress();
+            try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
+                data.enter(ClusterGeneration.FIRST.next());
+            }
+
+            cluster.start(List.of(returning));
+
+            assertKeepsAnswering(cluster);
+        }
+    }
+
+    /** Nothing on the restored side knows of the recovery, so it is no different from an old group that must end. */
+    @Test
+    @OpenBug(name = "later-era-disk-stops-a-restored-cluster", symptom = "a leader answers", sometimes = true)
+    void norDoesOneOfAnEraWhoseGroupHasGone() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address returning = cluster.newAddress();
+            try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
+                data.enter(ClusterGeneration.FIRST.next());
+                data.joined(1);
+            }
+
+            cluster.start(List.of(returning));
+
+            assertKeepsAnswering(cluster);
+        }
+    }
+
+    /** The returning disk has no seat, and a mark from after the backup. */
+    @Test
+    void aDiskThatARecoveryDidNotSeeDoesNotHaltTheGroupThatItKept() throws IOException, InterruptedException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address founder = cluster.addresses().getFirst();
+            Path backup = cluster.backUp(founder);
+            cluster.kill(List.of(founder));
+            cluster.start(List.of(founder));
+            cluster.awaitSettled(1);
+            cluster.kill(List.of(founder));
+            Address returning = cluster.newAddress();
+            Path data = cluster.data(returning);
+            cluster.restore(returning, cluster.data(founder));
+            Files.delete(data.resolve("identity"));
+            Files.delete(data.resolve("identity.mirror"));
+            Folders.delete(DataFolder.controlIn(data));
+            cluster.restore(founder, backup);
+            cluster.start(List.of(founder));
+            cluster.awaitSettled(1);
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.carryOut(0);
+            }
+
+            cluster.start(List.of(returning));
+
+            assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
+        }
+    }
+
+    /**
+     * The returning disk has no seat, and knows of a recovery after the backup, at a higher version than the group's. Only
+     * one that came after the restore can have given the disk's history up.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince(boolean since) throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> founder = cluster.addresses();
+            recover(cluster);
+            Path backup = cluster.backUp(founder.getFirst());
+            for (int run = 0; run < 20; run++) {
+                cluster.record("abandoned " + run);
+            }
+            recover(cluster);
+            Address returning = cluster.newAddress();
+            awaitRecoveredMark(cluster.data(founder.getFirst()));
+            cluster.kill(founder);
+            cluster.restore(returning, cluster.data(founder.getFirst()));
+            MirroredFile.delete(cluster.data(returning).resolve("identity"));
+            Folders.delete(DataFolder.controlIn(cluster.data(returning)));
+            cluster.restore(founder.getFirst(), backup);
+            cluster.start(founder);
+            cluster.awaitSettled(1);
+            if (since) {
+                recover(cluster);
+            }
+
+            cluster.start(List.of(returning));
+
+            if (since) {
+                assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
+            } else {
+                InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
+                        && why.contains("halted"));
+            }
+        }
+    }
+
+    /** The operator's copy of the cluster's folder is from before the recovery too, and the node's is not. */
+    @Test
+    @Timeout(240)
+    void aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra() throws Exception {
+        Path nodes = root.resolve("nodes");
+        Address address = FreePorts.onLoopback(1).getFirst();
+        Path data = root.resolve("data");
+        Node.format(ClusterConfig.create(nodes, List.of(address), false), address, data);
+        Folders.copy(nodes, root.resolve("operators"));
+        Folders.copy(data, root.resolve("backup"));
+        Folders.delete(data.resolve("control"));
+        ClusterConfig first = ClusterConfig.load(root.resolve("operators"));
+
+        for (int era = 1; era <= 2; era++) {
+            try (NodeRunner _ = NodeRunner.start(
+                            new NodeSettings(ClusterConfig.load(nodes), address, "only", data, 1, false, false));
+                    Recovery recovery = Recovery.survey(first, List.of())) {
+                assertThat(recovery.carryOut(0).status().era().number()).isEqualTo(era);
+                while (ClusterConfig.load(nodes).era().number() < era) {
+                    Thread.sleep(50);
+                }
+            }
+            Folders.delete(data);
+            Folders.copy(root.resolve("backup"), data);
+        }
+    }
+
+    private static void recover(InProcessCluster cluster) throws IOException, InterruptedException {
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            recovery.carryOut(0);
+        }
+    }
+
+    private static void awaitRecoveredMark(Path data) {
+        InProcessCluster.await(() -> MirroredFile.read(data.resolve("mark"))
+                .map(RecordCodec.of(CommitWatermark.class)::decode)
+                .filter(mark -> mark.recovered().version() > 20)
+                .isPresent());
+    }
+
+    private static void assertKeepsAnswering(InProcessCluster cluster) {
+        long deadlineNs = System.nanoTime() + TIME_TO_SHOW.toNanos();
+        while (System.nanoTime() - deadlineNs < 0) {
+            assertThat(cluster.answersWithin(Duration.ofSeconds(5)))
+                    .as("a leader answers")
+                    .isTrue();
+        }
+    }
+}

@@ -1,0 +1,392 @@
+package idem.cluster.store;
+
+import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.Retention;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one disk. It is thread-safe, and blocks on the disk.
+ *
+ * <pre>
+ * uploads/NUMBER             being written, or spare; never read
+ * copies/SHA256              a durable blob
+ * copies/SHA256_RUN_EPOCH    a layer of a checkpoint
+ * </pre>
+ *
+ * Content that is put on two shelves is two files, so that dropping one epoch can't take what a later one needs.
+ */
+public final class BlobFolder implements Volume {
+    private static final Pattern NAME = Pattern.compile("([0-9a-f]{64})(?:_(-?\\d{1,19})_(\\d{1,10}))?");
+
+    static final String COPIES = "copies";
+    private static final String UPLOADS = "uploads";
+
+    /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
+
+    private record Copy(String sha256, RetentionClass shelf) {}
+
+    private final TemporaryFiles drafts;
+    private final Path copies;
+    private final Map<String, Set<RetentionClass>> shelves = new HashMap<>();
+    /** When each durable blob was written, held or found. A file's own time would move against a clock that is set. */
+    private final NavigableMap<String, Long> writtenMs = new ConcurrentSkipListMap<>();
+
+    /** When each durable blob was last read back whole, if this process has done so. */
+    private final Map<String, Long> readBackMs = new ConcurrentHashMap<>();
+
+    /** The durable blobs that gave an error. They are kept, since it may pass, but count for nothing until it has. */
+    private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
+
+    /** The durable blobs that are in place, but whose names may not have been synced. */
+    private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
+
+    private final LongSupplier nanoClock;
+    private final DistinctLog log = new DistinctLog();
+    private final AtomicLong shelved = new AtomicLong();
+    private final Object syncTurn = new Object();
+    private final ThreadPoolExecutor io = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("idem-disk-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private long synced;
+
+    public BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
+        this.nanoClock = nanoClock;
+        Path uploads = Files.createDirectories(folder.resolve(UPLOADS));
+        io.allowCoreThreadTimeOut(true);
+        drafts = new TemporaryFiles(uploads, nanoClock);
+        copies = Files.createDirectories(folder.resolve(COPIES));
+        sync(copies);
+        sync(folder);
+        sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+        for (Path upload : list(uploads)) {
+            Files.delete(upload);
+        }
+        for (Path file : list(copies)) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                index(new Copy(
+                        name.group(1),
+                        name.group(2) == null
+                                ? new RetentionClass.Durable()
+                                : new RetentionClass.Checkpoint(
+                                        Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)))));
+            }
+        }
+    }
+
+    /** Says whether a folder that was opened has lost a part that only opening it again makes. */
+    public static boolean lacksAPart(Path folder) {
+        return Stream.of(UPLOADS, COPIES).map(folder::resolve).anyMatch(Files::notExists);
+    }
+
+    @Override
+    public Executor io() {
+        return io;
+    }
+
+    @Override
+    public void close() {
+        io.getQueue().clear();
+        io.close();
+    }
+
+    @Override
+    public void write(BlobRequest.Write write) throws IOException {
+        Path whole = drafts.write(write);
+        if (whole != null) {
+            try {
+                shelve(whole, new Copy(write.sha256(), write.shelf()));
+            } catch (IOException e) {
+                Files.deleteIfExists(whole);
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return copies.toFile().getUsableSpace();
+    }
+
+    @Override
+    public byte @Nullable [] read(String sha256, int size, int offset) throws IOException {
+        for (Copy copy : copiesOf(sha256)) {
+            try (RandomAccessFile file = new RandomAccessFile(pathOf(copy).toFile(), "r")) {
+                if (file.length() == size) {
+                    byte[] piece = new byte[Math.min(BlobRequest.PIECE_BYTES, size - offset)];
+                    file.seek(offset);
+                    file.readFully(piece);
+                    return piece;
+                }
+            } catch (IOException e) {
+                // Running out of file handles is no evidence of a loss.
+                if (!Files.notExists(pathOf(copy))) {
+                    doubt(copy);
+                    throw e;
+                }
+            }
+            verify(copy);
+        }
+        return null;
+    }
+
+    @Override
+    public boolean verify(String sha256) throws IOException {
+        for (Copy copy : copiesOf(sha256)) {
+            verify(copy);
+        }
+        return !copiesOf(sha256).isEmpty();
+    }
+
+    @Override
+    public boolean hold(String sha256, long readWithinMs) throws IOException {
+        Copy copy = new Copy(sha256, new RetentionClass.Durable());
+        synchronized (this) {
+            // A stamp that stayed the same would still match a survey that was made in this millisecond.
+            if (writtenMs.computeIfPresent(sha256, (_, oldMs) -> Math.max(oldMs + 1, nowMs())) == null) {
+                return false;
+            }
+        }
+        Long readMs = readBackMs.get(sha256);
+        if (readMs == null || nowMs() - readMs >= readWithinMs || !Files.exists(pathOf(copy))) {
+            verify(copy);
+        }
+        return readBackMs.containsKey(sha256) && !unsynced.contains(sha256);
+    }
+
+    @Override
+    public BlobAnswer.Stock stock(String after, int most) throws IOException {
+        List<DurableCopy> page = writtenMs.tailMap(after, false).entrySet().stream()
+                .limit(most)
+                .map(stamp -> new DurableCopy(stamp.getKey(), stamp.getValue()))
+                .toList();
+        List<DurableCopy> durable = new ArrayList<>();
+        Set<String> doubted = new HashSet<>();
+        for (DurableCopy listed : page) {
+            Path file = pathOf(new Copy(listed.sha256(), new RetentionClass.Durable()));
+            boolean exists = Files.exists(file);
+            if (exists || !Files.notExists(file)) {
+                durable.add(listed);
+                if (!exists || unreadable.contains(listed.sha256()) || unsynced.contains(listed.sha256())) {
+                    doubted.add(listed.sha256());
+                }
+            }
+        }
+        String last = page.size() < most ? null : page.getLast().sha256();
+        return new BlobAnswer.Stock(durable, doubted, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
+    }
+
+    @Override
+    public void retainCheckpoints(long run, Retention retention) throws IOException {
+        // What a whole epoch has not used is not needed.
+        drafts.dropSpares();
+        for (Copy copy : all()) {
+            if (copy.shelf instanceof RetentionClass.Checkpoint checkpoint
+                    && checkpoint.run() == run
+                    && !retention.keeps(checkpoint.epoch(), copy.sha256)) {
+                recycle(copy);
+            }
+        }
+    }
+
+    @Override
+    public void dropCheckpoints(long run) throws IOException {
+        retainCheckpoints(run, new Retention(Integer.MAX_VALUE, new long[0]));
+        drafts.dropSpares();
+    }
+
+    @Override
+    public synchronized void dropUnlessRewritten(DurableCopy orphan) throws IOException {
+        Copy copy = new Copy(orphan.sha256(), new RetentionClass.Durable());
+        if (Objects.equals(writtenMs.get(copy.sha256), orphan.writtenMs())) {
+            drop(copy);
+        }
+    }
+
+    @Override
+    public void dropAbandonedUploads() throws IOException {
+        drafts.dropAbandoned();
+        drafts.dropSpares();
+    }
+
+    /** A checkpoint can be recomputed, so its pieces' checksums are enough, and it is not hashed again by each holder. */
+    private void shelve(Path whole, Copy copy) throws IOException {
+        if (copy.shelf instanceof RetentionClass.Durable && !Sha256.of(whole).equals(copy.sha256)) {
+            throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + whole);
+        }
+        synchronized (this) {
+            if (copy.shelf instanceof RetentionClass.Durable && Files.notExists(pathOf(copy))) {
+                unsynced.add(copy.sha256);
+            }
+            Files.move(whole, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
+            index(copy);
+        }
+        syncNames();
+        unsynced.remove(copy.sha256);
+        trust(copy);
+    }
+
+    /** One sync of the folder serves all the files that were moved into it before the sync began. */
+    private void syncNames() throws IOException {
+        long number = shelved.incrementAndGet();
+        synchronized (syncTurn) {
+            if (synced < number) {
+                long covered = shelved.get();
+                sync(copies);
+                synced = covered;
+            }
+        }
+    }
+
+    private void verify(Copy copy) throws IOException {
+        try {
+            if (isIntact(copy)) {
+                trust(copy);
+            } else {
+                dropIfCorrupt(copy);
+            }
+        } catch (IOException e) {
+            doubt(copy);
+            throw e;
+        }
+    }
+
+    /** The copy may have been replaced or recycled meanwhile, so it looks again with writers shut out. */
+    private synchronized void dropIfCorrupt(Copy copy) throws IOException {
+        if (copiesOf(copy.sha256).contains(copy) && !isIntact(copy)) {
+            log.report("dropped a missing or corrupt copy of a blob from " + copies);
+            drop(copy);
+        }
+    }
+
+    private synchronized void trust(Copy copy) {
+        if (copy.shelf instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
+            readBackMs.put(copy.sha256, nowMs());
+            unreadable.remove(copy.sha256);
+        }
+    }
+
+    private synchronized void doubt(Copy copy) {
+        if (copy.shelf instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
+            readBackMs.remove(copy.sha256);
+            unreadable.add(copy.sha256);
+        }
+    }
+
+    private synchronized List<Long> checkpointedRuns() {
+        return shelves.values().stream()
+                .flatMap(Set::stream)
+                .flatMap(shelf ->
+                        shelf instanceof RetentionClass.Checkpoint(long run, int _) ? Stream.of(run) : Stream.empty())
+                .distinct()
+                .toList();
+    }
+
+    private boolean isIntact(Copy copy) throws IOException {
+        try {
+            return Sha256.of(pathOf(copy)).equals(copy.sha256);
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    private long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
+    }
+
+    private synchronized void index(Copy copy) {
+        shelves.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
+        if (copy.shelf instanceof RetentionClass.Durable) {
+            writtenMs.merge(copy.sha256, nowMs(), (oldMs, nowMs) -> Math.max(oldMs + 1, nowMs));
+        }
+    }
+
+    private synchronized void drop(Copy copy) throws IOException {
+        Files.deleteIfExists(pathOf(copy));
+        forget(copy);
+    }
+
+    private synchronized void recycle(Copy copy) throws IOException {
+        drafts.recycle(pathOf(copy));
+        forget(copy);
+    }
+
+    private synchronized void forget(Copy copy) {
+        shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
+        if (copy.shelf instanceof RetentionClass.Durable) {
+            writtenMs.remove(copy.sha256);
+            readBackMs.remove(copy.sha256);
+            unreadable.remove(copy.sha256);
+            unsynced.remove(copy.sha256);
+        }
+    }
+
+    private synchronized List<Copy> copiesOf(String sha256) {
+        return shelves.getOrDefault(sha256, Set.of()).stream()
+                .map(shelf -> new Copy(sha256, shelf))
+                .toList();
+    }
+
+    private synchronized List<Copy> all() {
+        return shelves.keySet().stream()
+                .flatMap(sha256 -> copiesOf(sha256).stream())
+                .toList();
+    }
+
+    private Path pathOf(Copy copy) {
+        String name = switch (copy.shelf) {
+            case RetentionClass.Durable _ -> copy.sha256;
+            case RetentionClass.Checkpoint(long run, int epoch) -> copy.sha256 + "_" + run + "_" + epoch;
+        };
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("'" + copy.sha256 + "' is not a SHA-256 in hex");
+        }
+        return copies.resolve(name);
+    }
+
+    private static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

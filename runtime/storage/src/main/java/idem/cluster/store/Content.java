@@ -1,0 +1,58 @@
+package idem.cluster.store;
+
+import idem.cluster.transport.Sha256;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A blob on its way to a shelf. */
+record Content(
+        RetentionClass shelf,
+        String sha256,
+        byte[] bytes,
+        @Nullable ResultLabel label) {
+    /** What a slowish disk needs to sync a byte: 25 MB/s. */
+    private static final long SYNC_NS_PER_BYTE = 40;
+
+    static Content of(RetentionClass shelf, byte[] bytes) {
+        return new Content(shelf, Sha256.of(bytes), bytes, null);
+    }
+
+    static Content ofResult(ResultLabel label, byte[] bytes) {
+        return new Content(new RetentionClass.Durable(), Sha256.of(bytes), bytes, label);
+    }
+
+    static byte[] pieceAt(byte[] bytes, int offset) {
+        return cut(bytes, offset, BlobRequest.PIECE_BYTES);
+    }
+
+    static int checksum(byte[] piece) {
+        CRC32C crc = new CRC32C();
+        crc.update(piece);
+        return (int) crc.getValue();
+    }
+
+    /** Lists the writes of the upload with this random number, whose pieces are cut as they are needed. */
+    Iterable<BlobRequest.Write> writes(long upload) {
+        return () -> IntStream.range(0, Math.max(1, Math.ceilDiv(bytes.length, BlobRequest.PIECE_BYTES)))
+                .mapToObj(piece -> write(upload, piece * BlobRequest.PIECE_BYTES, BlobRequest.PIECE_BYTES))
+                .iterator();
+    }
+
+    /** Cuts one piece of an upload. An empty blob has one, empty, piece. */
+    BlobRequest.Write write(long upload, int offset, int mostBytes) {
+        byte[] piece = cut(bytes, offset, mostBytes);
+        return new BlobRequest.Write(
+                upload, shelf, sha256, bytes.length, offset, checksum(piece), piece, offset == 0 ? label : null);
+    }
+
+    long syncAllowanceNs() {
+        return bytes.length * SYNC_NS_PER_BYTE;
+    }
+
+    private static byte[] cut(byte[] bytes, int offset, int mostBytes) {
+        int length = Math.min(mostBytes, bytes.length - offset);
+        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+}
