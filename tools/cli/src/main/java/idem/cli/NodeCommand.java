@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cluster.node.AddressUnavailableException;
+import idem.cluster.node.LogBuffer;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -12,6 +13,7 @@ import idem.cluster.transport.BootstrapToken;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
+import idem.cluster.transport.Secrets;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.net.BindException;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "node",
         description = {
-            "Be one node of a cluster, until killed. Any address may join a cluster that is up.",
+            "Be one node of a cluster, until stopped. Any address may join a cluster that is up.",
             "The heap is 70%% of the memory, unless IDEM_JAVA_OPTS has an -Xmx."
         })
 final class NodeCommand extends Subcommand {
@@ -60,6 +63,31 @@ final class NodeCommand extends Subcommand {
             description = "Nodes with one name are taken to fail together (default: the address's host).")
     private @Nullable String machine;
 
+    @Option(
+            names = "--role",
+            paramLabel = "ROLE",
+            description =
+                    "server (the default) or worker. A worker never votes and holds no results, so all may vanish at once.")
+    private String role = "server";
+
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "The availability zone or rack. Voters and copies are spread over the zones.")
+    private String zone = "";
+
+    @Option(
+            names = "--grace",
+            paramLabel = "SECONDS",
+            description = "On SIGTERM, hand the node's work over for up to so long before it stops (default: 25).")
+    private int graceS = 25;
+
+    @Option(
+            names = "--state",
+            paramLabel = "DIR",
+            description = "A folder outside --data for the node's notes, if the cluster's folder is read-only.")
+    private @Nullable Path state;
+
     @Option(names = "--cores", paramLabel = "N", description = "Threads for programs (default: every core).")
     private int cores = Runtime.getRuntime().availableProcessors();
 
@@ -87,6 +115,9 @@ final class NodeCommand extends Subcommand {
     public Integer call() throws IOException {
         ClusterConfig config = cluster.load();
         try (NodeRunner node = Setup.attempt(() -> start(config))) {
+            if (graceS > 0) {
+                Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> handOver(node)));
+            }
             stderr().println("listening on " + address);
             node.warmUp(Duration.ofSeconds(warmUpS));
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, node));
@@ -95,20 +126,54 @@ final class NodeCommand extends Subcommand {
         }
     }
 
+    /** The node's own threads keep to the grace, unless they are stuck. */
+    private void handOver(NodeRunner node) {
+        node.leave(Duration.ofSeconds(graceS))
+                .completeOnTimeout(null, graceS + 1L, TimeUnit.SECONDS)
+                .join();
+        LogBuffer.drain();
+    }
+
+    private void checkOptions() {
+        if (!List.of("server", "worker").contains(role)) {
+            throw CommandException.badUsage("--role must be server or worker, not '" + role + "'");
+        }
+        if (found && role.equals("worker")) {
+            throw CommandException.badUsage("a worker never votes, so it can't found a cluster; leave out --found");
+        }
+        if (graceS < 0) {
+            throw CommandException.badUsage("--grace must be 0 or more seconds, not " + graceS);
+        }
+        if (state != null
+                && state.toAbsolutePath()
+                        .normalize()
+                        .startsWith(data.toAbsolutePath().normalize())) {
+            throw CommandException.badUsage(
+                    "--state is inside --data, and a restored backup would take it back too; name a folder beside "
+                            + data);
+        }
+    }
+
     private NodeRunner start(ClusterConfig config) throws IOException {
+        checkOptions();
         Address own = Address.parse(address);
         Binding binding = Binding.of(own, bind, config.founders());
         binding.remark().ifPresent(remark -> Errors.warn(stderr(), remark));
         NodeSettings settings = new NodeSettings(
                         config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true)
-                .listeningAt(binding.local());
+                .listeningAt(binding.local())
+                .withRole(role.equals("worker"), zone)
+                .withState(state);
         if (found && !config.founders().contains(own)) {
             throw CommandException.badUsage(
                     own + " is not among the addresses given to `idem cluster init`; leave out --found to join");
         }
         try {
+            if (state != null) {
+                Secrets.createPrivateFolder(state);
+            }
             if (found) {
-                Node.format(config, own, data);
+                Node.format(settings);
                 BootstrapToken.useUp(cluster.folder());
             }
             return NodeRunner.start(settings);

@@ -4,6 +4,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.frames.ProgramThread;
@@ -53,9 +54,13 @@ public final class ClusterSimulation {
     private @Nullable Rivals rivals;
 
     ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, long seed) {
+        this(subject, conditions, directUpTo, Fleet.ALL_SERVERS, seed);
+    }
+
+    ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, long seed) {
         this.subject = subject;
         this.seed = seed;
-        world = new World(subject, conditions, directUpTo, new Dice(~seed));
+        world = new World(subject, conditions, directUpTo, fleet, new Dice(~seed));
         client = new Client(world);
         world.history.observe(this::committed);
     }
@@ -82,6 +87,19 @@ public final class ClusterSimulation {
                 simulation.rivals = new Rivals(simulation.world, simulation.client, dice);
             }
             return simulation.finish(faults::areOver);
+        });
+    }
+
+    /** As {@link #run}, on servers and workers in three zones, which come and go as {@link RentedFaults} says. */
+    public static Verdict runRented(Subject subject, int nodes, long seed) {
+        return onOwnThread(() -> {
+            Dice dice = new Dice(seed);
+            Conditions drawn = Conditions.draw(dice);
+            var fleet = new Fleet(dice.pick(List.of(3, 5, 6)), 3);
+            int machines = nodes > 0 ? nodes : fleet.servers() + dice.between(1, 8);
+            int directUpTo = nodes == 0 && dice.oneIn(4) ? 0 : ClusterConfig.USUAL_DIRECT_UP_TO;
+            var simulation = new ClusterSimulation(subject, drawn.on(machines), directUpTo, fleet, seed);
+            return simulation.start() ? simulation.finish(new RentedFaults(simulation)::areOver) : simulation.verdict();
         });
     }
 
@@ -166,10 +184,13 @@ public final class ClusterSimulation {
 
     /** Says whether a client sees every node live as the process that now runs there, and every seat serving. */
     boolean isSettled() {
-        return client.cluster()
-                .filter(status -> status.settled() && status.live().size() == world.servers.size())
-                .filter(status -> status.live().stream().allMatch(this::isRunning))
-                .isPresent();
+        return client.cluster().filter(this::isSettled).isPresent();
+    }
+
+    boolean isSettled(ClusterStatus status) {
+        return status.settled()
+                && status.live().size() == world.servers.size()
+                && status.live().stream().allMatch(this::isRunning);
     }
 
     private boolean isRunning(NodeRecord record) {
@@ -237,6 +258,9 @@ public final class ClusterSimulation {
                 < seen.runs().size()) {
             world.breach(Promise.P3).accept("one submission made two runs");
         }
+        if (world.history.seats().stream().anyMatch(seat -> world.serverAt(seat.address()).worker)) {
+            world.breach(Promise.P2).accept("a worker was made a voter");
+        }
         if (!(entry.change instanceof Entry.Advance advance)
                 || previous.run(advance.run()).isEmpty()) {
             return;
@@ -262,6 +286,7 @@ public final class ClusterSimulation {
                         : "changes of voters";
             case Entry.Suspect _ -> "verdicts";
             case Entry.Revive _ -> "revivals";
+            case Entry.Forget _ -> "nodes forgotten";
             case Entry.Move _ -> "repairs";
             case Entry.Trim _ -> "trims";
             case Entry.Advance(long _, RunCommand.Reassign reassign) ->

@@ -27,6 +27,11 @@ final class Server {
 
     CachedHardState lease = CachedHardState.NONE;
 
+    /** Whether its nodes are started as workers. */
+    boolean worker;
+
+    String zone = "";
+
     /** How many times as long as a usual machine this one takes. */
     double slowness;
     /** A machine without power does not even refuse a connection. */

@@ -46,7 +46,8 @@ final class SimulatedNode implements Machine {
         worker = new Worker(core, world.conditions.clockStepNs());
         transport = new Transport(links);
         index = new ResultIndex(disk);
-        var who = new NodeIdentity(links.self().life(), disk.folder, server.address, server.address.host(), 1);
+        var who = new NodeIdentity(
+                links.self().life(), disk.folder, server.address, server.address.host(), 1, server.worker, server.zone);
         member = new ClusterMember(world.config, who, transport, this);
     }
 

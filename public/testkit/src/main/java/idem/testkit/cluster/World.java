@@ -14,6 +14,7 @@ import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Violation;
 import idem.testkit.simulation.Violation.Promise;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -52,22 +54,38 @@ final class World {
     private int disks;
 
     World(Subject subject, Conditions conditions, int directUpTo, Dice dice) {
+        this(subject, conditions, directUpTo, Fleet.ALL_SERVERS, dice);
+    }
+
+    World(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, Dice dice) {
         this.dice = dice;
         this.conditions = conditions;
         layout = subject.inShards(conditions.shards());
         while (servers.size() < conditions.machines()) {
-            addServer();
+            addServer(servers.size() >= fleet.servers(), fleet.zoneOf(servers.size()));
         }
         config = new ClusterConfig(
-                "simulated", servers.stream().map(server -> server.address).toList(), null, directUpTo);
+                "simulated",
+                servers.stream()
+                        .limit(fleet.servers())
+                        .map(server -> server.address)
+                        .toList(),
+                null,
+                directUpTo);
         VoterId.founding(config)
                 .forEach(seat -> serverAt(seat.address()).disk.seats.put(seat.id(), SeatState.BLANK));
         servers.forEach(server -> timeline.after(dice.upTo(300 * Timeline.MS), () -> boot(server)));
     }
 
     Server addServer() {
+        return addServer(false, "");
+    }
+
+    Server addServer(boolean worker, String zone) {
         double slowness = 1 + (SPEED_SPREAD - 1) * dice.upTo(1000) / 1000;
         var server = new Server(new Address("host" + byAddress.size(), 7000), newDisk(), slowness);
+        server.worker = worker;
+        server.zone = zone;
         servers.add(server);
         byAddress.put(server.address, server);
         return server;
@@ -121,6 +139,47 @@ final class World {
             node.core.close();
             node.links.close();
         }
+    }
+
+    /** Starts a new, empty machine, and tells it of the voters, since no founder may be left. */
+    void rent(boolean worker, String zone) {
+        Server server = addServer(worker, zone);
+        boot(server);
+        Objects.requireNonNull(server.node)
+                .member
+                .membership()
+                .alsoSeekAt(history.seats().stream().map(VoterId::address).toList());
+    }
+
+    /** Takes a machine away for good, with its disk. Nothing answers at its address. */
+    void destroy(Server server) {
+        kill(server, false);
+        servers.remove(server);
+    }
+
+    void replace(Server server) {
+        destroy(server);
+        rent(server.worker, server.zone);
+    }
+
+    /** Has a node hand its work over and stop, after which its machine is gone. */
+    CompletableFuture<Void> giveNotice(Server server, Duration grace) {
+        var gone = new CompletableFuture<Void>();
+        var _ = Objects.requireNonNull(server.node)
+                .member
+                .membership()
+                .leave(grace)
+                .thenRun(() -> timeline.after(0, () -> {
+                    kill(server, true);
+                    servers.remove(server);
+                    gone.complete(null);
+                }));
+        return gone;
+    }
+
+    /** Lists the workers' machines, in a random order. */
+    List<Server> workers() {
+        return dice.shuffled(servers.stream().filter(server -> server.worker).toList());
     }
 
     void pause(Server server, long durationNs) {

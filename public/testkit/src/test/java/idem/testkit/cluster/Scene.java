@@ -20,7 +20,15 @@ final class Scene {
 
     /** Returns once the run has saved a result. */
     Scene(Subject subject, int nodes, int directUpTo, long seed) {
-        simulation = new ClusterSimulation(subject, Conditions.standard(nodes), directUpTo, seed);
+        this(subject, Conditions.standard(nodes), directUpTo, Fleet.ALL_SERVERS, seed);
+    }
+
+    Scene(Subject subject, Conditions conditions, Fleet fleet, long seed) {
+        this(subject, conditions, ClusterConfig.USUAL_DIRECT_UP_TO, fleet, seed);
+    }
+
+    private Scene(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, long seed) {
+        simulation = new ClusterSimulation(subject, conditions, directUpTo, fleet, seed);
         world = simulation.world;
         verdicts = new Verdicts(world);
         simulation.start();

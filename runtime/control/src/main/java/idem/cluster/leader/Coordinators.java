@@ -81,7 +81,7 @@ final class Coordinators {
 
     void tick(Ledger ledger, List<Address> voters, long nowMs) {
         if (ledger.version() == updatedVersion
-                && nowMs - updatedAtMs < ledger.roster().disks().size() / NODES_PER_MS) {
+                && nowMs - updatedAtMs < ledger.roster().members() / NODES_PER_MS) {
             return;
         }
         updatedVersion = ledger.version();

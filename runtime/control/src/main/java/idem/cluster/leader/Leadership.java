@@ -54,7 +54,8 @@ public final class Leadership implements BlobCatalogue {
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
     private final LateNodeNotifier lateNodes;
-    private volatile Map<String, List<Integer>> layerCopies = Map.of();
+    private final NodeReaper reaper;
+    private final LayerLocations layers = new LayerLocations();
 
     public Leadership(
             Leader self,
@@ -94,7 +95,8 @@ public final class Leadership implements BlobCatalogue {
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
-        this.nodes = new NodeHandler(term, seats, audit);
+        this.nodes = new NodeHandler(term, seats, audit, policy, layers);
+        this.reaper = new NodeReaper(term, seats, audit);
         this.lateNodes = new LateNodeNotifier(self, calls);
     }
 
@@ -118,6 +120,7 @@ public final class Leadership implements BlobCatalogue {
         queue.tick(ledger);
         runs.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
+        reaper.tick(ledger.roster(), clock.millis());
     }
 
     public CompletableFuture<Reply> answer(Request.ForLeader request) {
@@ -140,6 +143,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Cancel cancel -> runs.cancel(cancel.run());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());
+            case Request.Leave leave -> nodes.leave(leave.who());
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
@@ -226,7 +230,7 @@ public final class Leadership implements BlobCatalogue {
 
     @Override
     public void layerCopies(Map<String, List<Integer>> disksByHash) {
-        layerCopies = disksByHash;
+        layers.hearOfRepairs(disksByHash);
     }
 
     public void close() {
@@ -255,7 +259,7 @@ public final class Leadership implements BlobCatalogue {
 
     private Reply locate(Ledger ledger, String sha256) {
         return new Reply.Located(
-                Stream.concat(ledger.holdersOf(sha256).stream(), layerCopies.getOrDefault(sha256, List.of()).stream())
+                Stream.concat(ledger.holdersOf(sha256).stream(), layers.repairedCopiesOf(sha256).stream())
                         .distinct()
                         .toList());
     }

@@ -2,14 +2,17 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
+import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.transport.Address;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers an operator's requests to drain and remove nodes. */
+/** Answers an operator's requests to drain and remove nodes, and a node's own to leave. */
 final class NodeHandler {
     private static final String STILL_VOTES =
             "it is still a voter, and stays one while too many others are down; start or remove those first";
@@ -17,11 +20,15 @@ final class NodeHandler {
     private final Term term;
     private final VoterReconfigurer seats;
     private final DrainAudit audit;
+    private final CurrentPolicy policy;
+    private final LayerLocations layers;
 
-    NodeHandler(Term term, VoterReconfigurer seats, DrainAudit audit) {
+    NodeHandler(Term term, VoterReconfigurer seats, DrainAudit audit, CurrentPolicy policy, LayerLocations layers) {
         this.term = term;
         this.seats = seats;
         this.audit = audit;
+        this.policy = policy;
+        this.layers = layers;
     }
 
     CompletableFuture<Reply> drain(Address address, boolean draining) {
@@ -42,6 +49,26 @@ final class NodeHandler {
                 return new Reply.Refused(address + " is not draining any more");
             }
             return dependant(node, ledger).<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new);
+        });
+    }
+
+    /** Drains a node that was told to stop. If no server stays, the whole cluster is stopping, and nothing is handed over. */
+    CompletableFuture<Reply> leave(NodeIdentity who) {
+        return term.read().thenCompose(ledger -> {
+            Roster roster = ledger.roster();
+            NodeRecord node = roster.at(who.address())
+                    .filter(known -> known.who().equals(who))
+                    .orElse(null);
+            if (node != null && !node.draining()) {
+                audit.commanded(node);
+                return commit(new Entry.Leave(node.node())).thenApply(_ -> new Reply.NotYet("it is draining"));
+            }
+            Optional<String> duty =
+                    node != null && roster.disks().stream().anyMatch(other -> other.isServer() && other.stays())
+                            ? dutyOf(node, ledger)
+                            : Optional.empty();
+            return CompletableFuture.completedFuture(
+                    duty.<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
         });
     }
 
@@ -90,13 +117,37 @@ final class NodeHandler {
 
     /** Names something that would be rolled back, or left short of copies, if every draining node stopped now. */
     private Optional<String> dependant(NodeRecord node, Ledger ledger) {
+        return shardsOn(node, ledger).or(() -> audit.obstacle(node));
+    }
+
+    /** Names something that a node which is leaving has yet to hand over. */
+    private Optional<String> dutyOf(NodeRecord node, Ledger ledger) {
+        if (seats.isYetToRelieve(node.address(), ledger.roster())) {
+            return Optional.of("it is still a voter");
+        }
+        return shardsOn(node, ledger)
+                .or(() -> layersOn(node, ledger))
+                .or(() -> node.isServer() ? audit.obstacle(node) : Optional.empty());
+    }
+
+    private Optional<String> layersOn(NodeRecord node, Ledger ledger) {
+        ReplicationPolicy now = policy.of(ledger.roster());
+        return ledger.layers().stream()
+                .map(layer -> layers.liveHoldersOf(layer, now))
+                .filter(holders -> holders.contains(node.disk())
+                        && !now.checkpointAfterDrains().isMetBy(holders))
+                .findAny()
+                .map(_ -> "too few of the nodes that stay have the checkpoints on its disk");
+    }
+
+    private static Optional<String> shardsOn(NodeRecord node, Ledger ledger) {
         for (RunRecord run : ledger.running()) {
             if (run.state().course().shards().stream()
                     .anyMatch(shard -> shard.owner().node() == node.node())) {
                 return Optional.of("it still runs shards of run " + run.id());
             }
         }
-        return audit.obstacle(node);
+        return Optional.empty();
     }
 
     private CompletableFuture<Reply> setDraining(NodeRecord node, boolean draining) {

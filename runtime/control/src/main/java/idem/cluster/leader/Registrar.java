@@ -79,10 +79,10 @@ final class Registrar {
         }
         long sinceMs = Duration.ofNanos(term.loop().nanoTime() - issued.stamp().issuedNs())
                 .toMillis();
-        long gapMs = ledger.roster().disks().size() / NODES_PER_MS;
+        int members = ledger.roster().members();
+        long gapMs = members / NODES_PER_MS;
         // A view that shows only that the ledger has moved on tells the disks to bring their indexes up to date.
-        long progressGapMs =
-                IndexFollower.meanGap(ledger.roster().disks().size()).toMillis();
+        long progressGapMs = IndexFollower.meanGap(members).toMillis();
         if (!tags.equals(issued.tags())
                 || ledger.roster().history() != issued.stamp().history()
                 || (sinceMs >= gapMs && (changes || !seats.addresses().equals(issued.voters())))
@@ -112,6 +112,15 @@ final class Registrar {
                 .isPresent();
         if (!removed && !join.mark().isIn(term.ledger())) {
             return meetOtherHistory(join.who().address(), join.mark(), join.draws());
+        }
+        if (join.who().worker()
+                && roster.withFolder(join.who().folder())
+                        .filter(NodeRecord::isServer)
+                        .isPresent()) {
+            return term.read()
+                    .thenApply(
+                            _ -> new Reply.Refused(
+                                    "its data folder is a server's, and may hold results; leave out `--role worker`, or give it an empty folder"));
         }
         Optional<NodeRecord> twin = roster.withFolder(join.who().folder())
                 .filter(node ->

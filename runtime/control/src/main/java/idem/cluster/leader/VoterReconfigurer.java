@@ -145,11 +145,23 @@ final class VoterReconfigurer {
         leaving.add(address);
     }
 
+    /** Says whether a draining node still leads, or has a seat, though another node could take that over. */
+    boolean isYetToRelieve(Address node, Roster roster) {
+        List<VoterId> serving =
+                seats.stream().filter(seat -> !isLost(seat, roster)).toList();
+        boolean hasHeir =
+                node.equals(term.leader().address()) && serving.stream().anyMatch(seat -> !isDraining(seat, roster));
+        return hasHeir
+                || (addresses().contains(node)
+                        && (changing || spares(serving, roster).anyMatch(this::hasWaited)));
+    }
+
     boolean isSettled(Roster roster) {
         return !changing
                 && term.voter().committedSeating().isPresent()
                 && seats.stream().allMatch(seat -> serves.containsKey(seat) && !isLost(seat, roster))
-                && seats.stream().noneMatch(seat -> isSurplus(seat, seats, roster))
+                && seats.stream()
+                        .noneMatch(seat -> isSurplus(seat, seats, roster) || isInCrowdedZone(seat, seats, roster))
                 && (seats.size() >= VoterId.MOST
                         || spares(seats, roster).findAny().isEmpty());
     }
@@ -205,7 +217,7 @@ final class VoterReconfigurer {
         // With no spare, a draining node has a new seat in place of one that has closed.
         Optional<NodeRecord> taker = spare.or(() -> lost.stream()
                 .filter(seat -> !isLeaving(seat, roster) && !isSurplus(seat, serving, roster))
-                .flatMap(seat -> roster.at(seat.address()).stream())
+                .flatMap(seat -> roster.serverAt(seat.address()).stream())
                 .filter(node -> node.isLive() && hasWaited(node))
                 .findFirst());
         if (taker.isPresent()) {
@@ -250,22 +262,22 @@ final class VoterReconfigurer {
     }
 
     private CompletableFuture<?> countForfeits(VoterId seat, Roster roster, IntUnaryOperator count) {
-        NodeRecord node = roster.at(seat.address()).orElse(null);
+        NodeRecord node = roster.serverAt(seat.address()).orElse(null);
         return node == null || count.applyAsInt(node.forfeits()) == node.forfeits()
                 ? CompletableFuture.completedFuture(null)
                 : term.commit(new Entry.Forfeit(node.disk(), count.applyAsInt(node.forfeits())));
     }
 
     private static boolean isDraining(VoterId seat, Roster roster) {
-        return roster.at(seat.address()).filter(NodeRecord::draining).isPresent();
+        return roster.serverAt(seat.address()).filter(NodeRecord::draining).isPresent();
     }
 
     private static boolean isLive(VoterId seat, Roster roster) {
-        return roster.at(seat.address()).filter(NodeRecord::isLive).isPresent();
+        return roster.serverAt(seat.address()).filter(NodeRecord::isLive).isPresent();
     }
 
     private boolean isLost(VoterId seat, Roster roster) {
-        boolean absent = roster.at(seat.address())
+        boolean absent = roster.serverAt(seat.address())
                 .map(node -> !node.isLive())
                 .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, seat) || hasLeft(seat, roster));
         return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
@@ -277,19 +289,25 @@ final class VoterReconfigurer {
     }
 
     private boolean isMisplaced(VoterId seat, List<VoterId> serving, Roster roster) {
-        return isDraining(seat, roster) || isSurplus(seat, serving, roster);
+        return isDraining(seat, roster) || isSurplus(seat, serving, roster) || isInCrowdedZone(seat, serving, roster);
+    }
+
+    private boolean isInCrowdedZone(VoterId seat, List<VoterId> serving, Roster roster) {
+        return roster.serverAt(seat.address())
+                .filter(node -> policy.of(roster).isInCrowdedZone(node.disk(), disksOf(serving, roster)))
+                .isPresent();
     }
 
     private boolean isSurplus(VoterId seat, List<VoterId> serving, Roster roster) {
         List<VoterId> others =
                 serving.stream().filter(other -> !other.equals(seat)).toList();
-        return roster.at(seat.address())
+        return roster.serverAt(seat.address())
                 .filter(node -> policy.of(roster).isSurplusSeat(node.disk(), disksOf(others, roster)))
                 .isPresent();
     }
 
     private boolean isLeaving(VoterId seat, Roster roster) {
-        return roster.at(seat.address())
+        return roster.serverAt(seat.address())
                 .map(node -> (node.draining() || !node.isLive()) && leaving.contains(seat.address()))
                 .orElseGet(() -> hasLeft(seat, roster));
     }
@@ -327,7 +345,7 @@ final class VoterReconfigurer {
 
     private static List<Integer> disksOf(List<VoterId> seats, Roster roster) {
         return seats.stream()
-                .flatMap(seat -> roster.at(seat.address()).stream())
+                .flatMap(seat -> roster.serverAt(seat.address()).stream())
                 .map(NodeRecord::disk)
                 .toList();
     }

@@ -25,6 +25,14 @@ public sealed interface Entry {
     @Tag(3)
     record Drain(@Tag(1) int disk, @Tag(2) boolean draining) implements Entry {}
 
+    /** Drains a node for as long as this process of it lives. */
+    @Tag(50)
+    record Leave(@Tag(1) int node) implements Entry {}
+
+    /** Retires those of the nodes that are still suspected. */
+    @Tag(51)
+    record Forget(@Tag(1) List<Integer> nodes) implements Entry {}
+
     @Tag(9)
     record Remove(@Tag(1) int disk) implements Entry {}
 

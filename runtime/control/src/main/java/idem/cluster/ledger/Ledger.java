@@ -50,6 +50,8 @@ public record Ledger(
             case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), NodeState.LIVE, NodeState.SUSPECTED, next));
             case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
+            case Entry.Leave leave -> with(roster.leave(leave.node(), next));
+            case Entry.Forget gone -> with(roster.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));

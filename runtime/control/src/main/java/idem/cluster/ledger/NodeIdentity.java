@@ -8,10 +8,19 @@ import idem.verifier.stored.Tag;
  *
  * @param life drawn at random when the process started
  * @param folder drawn at random when its data folder was first used
+ * @param worker whether it never votes, and holds only what can be computed again; any other node is a server
+ * @param zone names the machines that may all be lost with it, or is empty
  */
 public record NodeIdentity(
         @Tag(1) long life,
         @Tag(2) String folder,
         @Tag(3) Address address,
         @Tag(4) String machine,
-        @Tag(5) int cores) {}
+        @Tag(5) int cores,
+        @Tag(6) boolean worker,
+        @Tag(7) String zone) {
+    /** Describes a server that names no zone. */
+    public NodeIdentity(long life, String folder, Address address, String machine, int cores) {
+        this(life, folder, address, machine, cores, false, "");
+    }
+}

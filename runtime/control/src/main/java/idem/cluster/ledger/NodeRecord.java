@@ -12,6 +12,7 @@ import idem.verifier.stored.Tag;
  * @param forfeits how many new seats in a row it has taken and then lost, each at the cost of a leader's term
  * @param account is kept here because the node may stop, and the leader change, before the disk is removed
  * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
+ * @param leaving whether it is draining only because the process was told to stop, so that the next one is not
  */
 public record NodeRecord(
         @Tag(1) int disk,
@@ -22,7 +23,21 @@ public record NodeRecord(
         @Tag(6) boolean draining,
         @Tag(7) int forfeits,
         @Tag(8) DiskReconciliation account,
-        @Tag(9) long changedAt) {
+        @Tag(9) long changedAt,
+        @Tag(10) boolean leaving) {
+    public NodeRecord(
+            int disk,
+            int node,
+            int former,
+            NodeIdentity who,
+            NodeState standing,
+            boolean draining,
+            int forfeits,
+            DiskReconciliation account,
+            long changedAt) {
+        this(disk, node, former, who, standing, draining, forfeits, account, changedAt, false);
+    }
+
     public Address address() {
         return who.address();
     }
@@ -36,20 +51,28 @@ public record NodeRecord(
         return isLive() && !draining;
     }
 
+    public boolean isServer() {
+        return !who.worker();
+    }
+
     public Disk asDisk() {
         return new Disk(disk, who.address(), who.machine());
     }
 
-    NodeRecord with(NodeState nextStanding, boolean nextDraining, long version) {
-        return new NodeRecord(disk, node, former, who, nextStanding, nextDraining, forfeits, account, version);
+    NodeRecord with(NodeState nextStanding, long version) {
+        return new NodeRecord(disk, node, former, who, nextStanding, draining, forfeits, account, version, leaving);
+    }
+
+    NodeRecord withDrain(boolean nextDraining, boolean nextLeaving, long version) {
+        return new NodeRecord(disk, node, former, who, standing, nextDraining, forfeits, account, version, nextLeaving);
     }
 
     NodeRecord withForfeits(int inARow, long version) {
-        return new NodeRecord(disk, node, former, who, standing, draining, inARow, account, version);
+        return new NodeRecord(disk, node, former, who, standing, draining, inARow, account, version, leaving);
     }
 
     NodeRecord with(DiskReconciliation next, long version) {
-        return new NodeRecord(disk, node, former, who, standing, draining, forfeits, next, version);
+        return new NodeRecord(disk, node, former, who, standing, draining, forfeits, next, version, leaving);
     }
 
     @Override

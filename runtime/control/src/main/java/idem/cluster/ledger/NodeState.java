@@ -14,9 +14,12 @@ public enum NodeState {
     REPLACED,
     /** An operator has taken it out for good. */
     @Tag(4)
-    REMOVED;
+    REMOVED,
+    /** It has been away for so long that nothing waits for it any more. It may still join again. */
+    @Tag(5)
+    FORGOTTEN;
 
     public boolean isRetired() {
-        return this == REPLACED || this == REMOVED;
+        return this == REPLACED || this == REMOVED || this == FORGOTTEN;
     }
 }

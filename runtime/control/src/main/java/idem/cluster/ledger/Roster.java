@@ -41,14 +41,32 @@ public record Roster(
                 .findAny();
     }
 
+    /** As {@link #at}, but passes over a worker, which may have been given the address of a voter that is gone. */
+    public Optional<NodeRecord> serverAt(Address address) {
+        return at(address).filter(NodeRecord::isServer);
+    }
+
+    /** Counts the nodes that are not retired. */
+    public int members() {
+        return (int) disks.stream().filter(disk -> !disk.standing().isRetired()).count();
+    }
+
     /** Returns where copies go in a cluster of these nodes. See {@link ReplicationPolicy} for the machines that are awaited. */
     public static ReplicationPolicy policyOf(Collection<NodeRecord> nodes, List<Address> voters, int awaitedMachines) {
         List<Site> sites = nodes.stream()
                 .filter(node -> !node.standing().isRetired())
-                .map(node -> new Site(node.asDisk(), node.isLive(), node.draining(), voters.contains(node.address())))
+                .map(node -> new Site(
+                        node.asDisk(),
+                        node.isLive(),
+                        node.draining(),
+                        node.isServer() && voters.contains(node.address()),
+                        node.isServer(),
+                        node.who().zone()))
                 .toList();
         Set<Address> unknown = new HashSet<>(voters);
-        sites.forEach(site -> unknown.remove(site.disk().address()));
+        sites.stream()
+                .filter(Site::server)
+                .forEach(site -> unknown.remove(site.disk().address()));
         return new ReplicationPolicy(sites, unknown.size(), awaitedMachines);
     }
 
@@ -65,7 +83,7 @@ public record Roster(
         }
         Roster cleared = change(
                 disk -> disk.address().equals(who.address()) && !disk.standing().isRetired(),
-                disk -> disk.with(NodeState.REPLACED, disk.draining(), version));
+                disk -> disk.with(NodeState.REPLACED, version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
             next.add(new NodeRecord(
@@ -79,7 +97,7 @@ public record Roster(
                             old.node(),
                             who,
                             NodeState.LIVE,
-                            old.draining(),
+                            old.draining() && !old.leaving(),
                             old.forfeits(),
                             old.account() == DiskReconciliation.AHEAD
                                     ? DiskReconciliation.AHEAD
@@ -109,17 +127,19 @@ public record Roster(
 
     Roster move(List<Integer> nodes, NodeState from, NodeState to, long version) {
         Set<Integer> moving = Set.copyOf(nodes);
-        return change(
-                disk -> moving.contains(disk.node()) && disk.standing() == from,
-                disk -> disk.with(to, disk.draining(), version));
+        return change(disk -> moving.contains(disk.node()) && disk.standing() == from, disk -> disk.with(to, version));
     }
 
     Roster drain(int number, boolean draining, long version) {
-        return change(disk -> disk.disk() == number, disk -> disk.with(disk.standing(), draining, version));
+        return change(disk -> disk.disk() == number, disk -> disk.withDrain(draining, false, version));
+    }
+
+    Roster leave(int node, long version) {
+        return change(disk -> disk.node() == node && !disk.draining(), disk -> disk.withDrain(true, true, version));
     }
 
     Roster remove(int number, long version) {
-        return change(disk -> disk.disk() == number, disk -> disk.with(NodeState.REMOVED, disk.draining(), version));
+        return change(disk -> disk.disk() == number, disk -> disk.with(NodeState.REMOVED, version));
     }
 
     Roster forfeit(int number, int inARow, long version) {

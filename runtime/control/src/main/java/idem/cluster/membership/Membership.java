@@ -80,7 +80,7 @@ public final class Membership {
     /** The record that the node joined with. The directory gets it only with all before it, which fix its place. */
     private @Nullable NodeRecord admitted;
 
-    private boolean refused;
+    private volatile boolean refused;
 
     /**
      * @param history see {@link idem.cluster.ledger.Roster#history}; 0 if the disk has never joined
@@ -116,6 +116,13 @@ public final class Membership {
     public void start() {
         loop.execute(joiner::seek);
         loop.every(() -> SEAT_REPORT_GAP, this::reportSeats);
+    }
+
+    /** Has the other nodes take this one's work over. The future completes when it may stop, and within the {@code grace}. */
+    public CompletableFuture<Void> leave(Duration grace) {
+        return view == null || refused
+                ? CompletableFuture.completedFuture(null)
+                : Leaver.begin(() -> askLeader(new Request.Leave(who)), loop, grace);
     }
 
     /** Names nodes that may know the leader when no founder does. */

@@ -177,6 +177,9 @@ public sealed interface Request {
     /** Is answered with {@link Reply.NotYet} while a run or a saved result depends on a draining node. */
     record Drained(Address node) implements ForLeader {}
 
+    /** Says that a node's process is about to stop. It is answered with {@link Reply.NotYet} while others take its work over. */
+    record Leave(NodeIdentity who) implements ForLeader {}
+
     record Remove(Address node) implements ForLeader {}
 
     /**

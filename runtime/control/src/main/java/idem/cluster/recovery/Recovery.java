@@ -1,6 +1,7 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -171,9 +173,10 @@ public final class Recovery implements AutoCloseable {
         if (needsNewGroup()) {
             nodes.addAll(absentees.awaitLapse());
         }
+        List<Address> servers = serversAmong(nodes);
         awaitEach(
                 nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
-        Leader leader = workingLeader != null ? workingLeader : found(nodes, era);
+        Leader leader = workingLeader != null ? workingLeader : found(servers, era);
         // A node looks for its leader among the founders, of which none may be left.
         List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterEra(era));
         Predicate<Reply.Whereabouts> joined = where -> where.era().equals(era) && where.disk() >= 0;
@@ -213,9 +216,19 @@ public final class Recovery implements AutoCloseable {
         transport.close();
     }
 
-    private Leader found(List<Address> nodes, ClusterGeneration era) throws IOException, InterruptedException {
+    private List<Address> serversAmong(List<Address> nodes) throws IOException {
+        Map<Address, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
+        nodes.forEach(node -> replies.put(node, send(node, new Request.Identify())));
+        replies.values().removeIf(reply -> reply.join() instanceof Reply.Identified(NodeIdentity who) && who.worker());
+        if (replies.isEmpty()) {
+            throw new IOException("only workers answer, and they hold no results; start the servers that survive");
+        }
+        return List.copyOf(replies.keySet());
+    }
+
+    private Leader found(List<Address> servers, ClusterGeneration era) throws IOException, InterruptedException {
         // At random, so that one bad disk does not spoil every attempt.
-        Address founder = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        Address founder = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
         return poll(
                         PATIENCE,
                         () -> ask(founder, new Request.FoundGroup(era))

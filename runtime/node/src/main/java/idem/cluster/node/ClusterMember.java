@@ -176,6 +176,9 @@ public final class ClusterMember implements AutoCloseable {
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);
             case Request.SurveyNode survey -> seats().survey(survey);
+            case Request.TakeSeat _, Request.FoundGroup _
+            when who.worker() ->
+                CompletableFuture.failedFuture(new IOException(who.address() + " is a worker, and never votes"));
             case Request.TakeSeat take -> seats().take(take.seat());
             case Request.FoundGroup found ->
                 found.era().equals(transport.era())

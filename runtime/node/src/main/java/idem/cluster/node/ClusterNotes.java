@@ -1,35 +1,52 @@
 package idem.cluster.node;
 
 import idem.cluster.client.KnownNodes;
+import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the cluster's folder on a node's machine up to date, for the commands and the nodes that start from it later. The
- * folder may be read-only, so nothing waits for it.
+ * folder may be read-only, so nothing waits for it. A node that has a folder for its state keeps the notes there instead.
  */
 final class ClusterNotes {
+    private static final String ERA_FILE = "era";
+
     private interface Note {
         void write(Path folder) throws IOException;
     }
 
     private final ClusterConfig config;
     private final @Nullable Path folder;
+    private final boolean inStateFolder;
     private final Loop loop;
     private final DistinctLog log = new DistinctLog();
     private List<Address> voters = List.of();
 
-    ClusterNotes(ClusterConfig config, Loop loop) {
-        this.config = config;
+    ClusterNotes(NodeSettings settings, Loop loop) {
+        config = settings.config();
         this.loop = loop;
-        folder = config.folder();
+        inStateFolder = settings.state() != null;
+        folder = inStateFolder ? settings.state() : config.folder();
+    }
+
+    /** Returns the latest era that is noted outside a node's data folder. */
+    static ClusterGeneration latestEra(NodeSettings settings) {
+        ClusterGeneration ofCluster = settings.config().era();
+        return Optional.ofNullable(settings.state())
+                .flatMap(state -> MirroredFile.readAndMend(state.resolve(ERA_FILE)))
+                .map(bytes -> ClusterGeneration.parse(new String(bytes, StandardCharsets.UTF_8)))
+                .filter(era -> era.isAfter(ofCluster))
+                .orElse(ofCluster);
     }
 
     List<Address> knownNodes() {
@@ -38,7 +55,10 @@ final class ClusterNotes {
 
     /** A data folder that is restored from before a recovery does not know of it. */
     void joinedIn(ClusterGeneration era) {
-        if (era.isAfter(config.era())) {
+        if (era.isAfter(config.era()) && inStateFolder) {
+            write(into ->
+                    MirroredFile.write(into.resolve(ERA_FILE), era.toString().getBytes(StandardCharsets.UTF_8)));
+        } else if (era.isAfter(config.era())) {
             write(into -> ClusterConfig.enter(into, era));
         }
     }
@@ -47,7 +67,8 @@ final class ClusterNotes {
         if (!latest.equals(voters) && !config.founders().containsAll(latest)) {
             voters = latest;
             // A recovery may have named other founders since the node started.
-            write(into -> new KnownNodes(into, ClusterConfig.load(into)).add(latest));
+            write(into -> new KnownNodes(into, config.folder() == null ? config : ClusterConfig.load(config.folder()))
+                    .add(latest));
         }
     }
 

@@ -71,11 +71,16 @@ public final class Node implements AutoCloseable {
      * prepared and started. Nothing else begins a history, and a folder that has been used is left as it is.
      */
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
-        try (DataFolder folder = new DataFolder(data, config)) {
+        format(new NodeSettings(config, address, address.host(), data, 1, false, false));
+    }
+
+    /** As {@link #format(ClusterConfig, Address, Path)}, for a node that may have a folder for its state. */
+    public static void format(NodeSettings settings) throws IOException {
+        ClusterConfig config = settings.config();
+        Address address = settings.address();
+        try (DataFolder folder = new DataFolder(settings.data(), config)) {
             if (folder.identity().history() == 0 && folder.era().equals(ClusterGeneration.FIRST)) {
-                new ReconfigurationMarkerFile(
-                                NodeSettings.clusterFolder(config, data), address, ClusterGeneration.FIRST)
-                        .delete();
+                new ReconfigurationMarkerFile(settings.stateFolder(), address, ClusterGeneration.FIRST).delete();
                 new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, address, ClusterGeneration.FIRST)
                         .delete();
                 VoterFolders.format(folder.control(), config, address);
@@ -89,10 +94,11 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
+            ClusterGeneration noted = ClusterNotes.latestEra(settings);
             // The disk missed that recovery, or has been restored from before it.
-            if (settings.config().era().isAfter(data.era())) {
+            if (noted.isAfter(data.era())) {
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
-                data.enter(settings.config().era());
+                data.enter(noted);
             }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
             transport = Transport.listen(
@@ -126,8 +132,10 @@ public final class Node implements AutoCloseable {
                 data.identity().folder(),
                 settings.address(),
                 settings.machine(),
-                settings.cores());
-        Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
+                settings.cores(),
+                settings.worker(),
+                settings.zone());
+        Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
         var memo = new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.era());
@@ -161,6 +169,10 @@ public final class Node implements AutoCloseable {
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return member.refusal();
+    }
+
+    CompletableFuture<Void> leave(Duration grace) {
+        return member.membership().leave(grace);
     }
 
     boolean hasEverJoined() {
@@ -259,7 +271,7 @@ public final class Node implements AutoCloseable {
     private final class RealMachine implements Machine, LinkListener {
         private final VoterDisk seats;
         private final ResultIndex index;
-        private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
+        private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
         private final Object checking = new Object();
 
         RealMachine(VoterDisk seats) throws IOException {

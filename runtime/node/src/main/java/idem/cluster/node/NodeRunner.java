@@ -52,6 +52,11 @@ public final class NodeRunner implements AutoCloseable {
         }
     }
 
+    /** See {@link idem.cluster.membership.Membership#leave}. */
+    public synchronized CompletableFuture<Void> leave(Duration grace) {
+        return node == null ? CompletableFuture.completedFuture(null) : node.leave(grace);
+    }
+
     /** Completes, with the reason, if the node can't go on. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return refusal;
@@ -111,9 +116,7 @@ public final class NodeRunner implements AutoCloseable {
 
     private void enter(ClusterGeneration era, DataFolder data) throws IOException {
         // The era may be the one that it was in, if the recovery kept a group that had been restored.
-        new ReconfigurationMarkerFile(
-                        NodeSettings.clusterFolder(settings.config(), settings.data()), settings.address(), era)
-                .delete();
+        new ReconfigurationMarkerFile(settings.stateFolder(), settings.address(), era).delete();
         new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
         new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), era).delete();
         data.enter(era);

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param ownsProcess whether it may restart the process that it runs in
  * @param memory a folder that outlives the process and is never restored, or null if there is none; see {@link RestartMarkerFile}
  * @param local where its socket listens; see {@link idem.cluster.transport.Binding}
+ * @param worker see {@link idem.cluster.ledger.NodeIdentity}, as for {@code zone}
+ * @param state where it keeps what must not go back with its data, or null for the cluster's folder
  */
 public record NodeSettings(
         ClusterConfig config,
@@ -27,7 +29,10 @@ public record NodeSettings(
         boolean allowFaults,
         boolean ownsProcess,
         @Nullable Path memory,
-        Address local) {
+        Address local,
+        boolean worker,
+        String zone,
+        @Nullable Path state) {
     public NodeSettings {
         if (cores < 1) {
             throw new IllegalArgumentException("a node needs at least one core, not " + cores);
@@ -43,7 +48,7 @@ public record NodeSettings(
             boolean allowFaults,
             boolean ownsProcess,
             @Nullable Path memory) {
-        this(config, address, machine, data, cores, allowFaults, ownsProcess, memory, address);
+        this(config, address, machine, data, cores, allowFaults, ownsProcess, memory, address, false, "", null);
     }
 
     /** A node that is a process of its own uses the machine's memory. */
@@ -67,11 +72,33 @@ public record NodeSettings(
     }
 
     public NodeSettings listeningAt(Address other) {
-        return new NodeSettings(config, address, machine, data, cores, allowFaults, ownsProcess, memory, other);
+        return new NodeSettings(
+                config, address, machine, data, cores, allowFaults, ownsProcess, memory, other, worker, zone, state);
+    }
+
+    public NodeSettings withRole(boolean isWorker, String inZone) {
+        return new NodeSettings(
+                config,
+                address,
+                machine,
+                data,
+                cores,
+                allowFaults,
+                ownsProcess,
+                memory,
+                local,
+                isWorker,
+                inZone,
+                state);
+    }
+
+    public NodeSettings withState(@Nullable Path folder) {
+        return new NodeSettings(
+                config, address, machine, data, cores, allowFaults, ownsProcess, memory, local, worker, zone, folder);
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */
-    static Path clusterFolder(ClusterConfig config, Path data) {
-        return Objects.requireNonNullElse(config.folder(), data.resolve(".."));
+    Path stateFolder() {
+        return state != null ? state : Objects.requireNonNullElse(config.folder(), data.resolve(".."));
     }
 }

@@ -54,7 +54,7 @@ final class LayerRepairer {
         failures.keySet().retainAll(layers.keySet());
         catalogue.layerCopies(copies.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
-        CopyRule target = disks.policy().checkpointTarget();
+        CopyRule target = disks.policy().repairedCheckpoint();
         unreviewed = layers.values().stream()
                 .filter(layer -> target.wantsMoreThan(liveHolders(layer)))
                 .sorted(Comparator.comparingInt(layer -> liveHolders(layer).size()))
@@ -87,7 +87,7 @@ final class LayerRepairer {
                 List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
                         .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
                         .toList();
-                disks.policy().checkpointTarget().additions(live, candidates).stream()
+                disks.policy().repairedCheckpoint().additions(live, candidates).stream()
                         .findFirst()
                         .ifPresent(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
             }

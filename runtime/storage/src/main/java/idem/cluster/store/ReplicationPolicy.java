@@ -2,9 +2,11 @@ package idem.cluster.store;
 
 import idem.cluster.store.CopyRule.Goal;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,7 +26,8 @@ import java.util.stream.Stream;
  * copies that are kept       1  2  3  4  4  5
  * </pre>
  *
- * A checkpoint can be computed again, so it goes to any three machines, of which two must sync it.
+ * A checkpoint can be computed again, so it goes to any three machines, of which two must sync it. Only those go to workers,
+ * so the table counts servers. Where nodes name their zones, seats and copies are spread over those too.
  */
 public final class ReplicationPolicy {
     public static final ReplicationPolicy EMPTY = new ReplicationPolicy(List.of(), 0, 0);
@@ -37,8 +40,11 @@ public final class ReplicationPolicy {
     private static final String VOTER_LACK = "fewer than %d of the voters' machines can store any more (%s); free some"
             + " space, or drain a full voter, whose seat then passes to a spare node";
 
+    private static final String ZONE_LACK = "voters in fewer than %d zones can store any more (%s); free some space";
+
     private final Map<Integer, Site> sites = new LinkedHashMap<>();
     private final int machines;
+    private final int zones;
     /** Names a site's failure domain. Two copies in one count as one. */
     private final Function<Site, String> domainOf;
 
@@ -48,6 +54,8 @@ public final class ReplicationPolicy {
     private final CopyRule checkpointQuorum;
     private final CopyRule checkpointTarget;
     private final CopyRule undrainedCheckpoint;
+    private final CopyRule drainedCheckpoint;
+    private final CopyRule repairedCheckpoint;
     private final boolean thin;
     private final int mostCopies;
 
@@ -59,36 +67,49 @@ public final class ReplicationPolicy {
      */
     public ReplicationPolicy(Collection<Site> known, int unknownVoters, int awaitedMachines) {
         known.forEach(site -> sites.put(site.disk().id(), site));
-        machines = machinesOf(sites.keySet()).size();
+        machines = count(Site::server, Site::machine);
+        zones = count(Site::server, Site::zone);
         // A group that is all on one machine outlives the loss of a disk there, so its results must too.
         boolean byDisk = machines == 1 && known.stream().filter(Site::voter).count() > 1;
         domainOf = byDisk ? site -> String.valueOf(site.disk().id()) : Site::machine;
-        int domains = domainsOf(_ -> true).size();
-        int copies = Math.clamp(domains + awaitedMachines, 1, LEAST_COPIES);
+        int copies = Math.clamp(count(Site::server, domainOf) + awaitedMachines, 1, LEAST_COPIES);
         int synced = copies / 2 + 1;
-        Set<String> voting = domainsOf(Site::voter);
+        Set<String> voting = known.stream().filter(Site::voter).map(domainOf).collect(Collectors.toSet());
         int voters = voting.size() + unknownVoters;
         int majority = voters == 0 ? 0 : voters / 2 + 1;
         Predicate<Site> stayingVoter = site -> site.voter() && site.stays();
-        Goal anyQuorum = goal(_ -> true, synced, ANY_LACK);
+        Predicate<Site> stayingServer = site -> site.server() && site.stays();
+        Goal anyQuorum = goal(Site::server, synced, ANY_LACK);
         Goal voterQuorum = goal(Site::voter, majority, VOTER_LACK);
 
-        quorum = rule(voterQuorum, ofLive(Site::stays, synced, STAYING_LACK), anyQuorum);
+        quorum = rule(inZones(stayingVoter, 2), voterQuorum, ofLive(stayingServer, synced, STAYING_LACK), anyQuorum);
         Goal voterCopies = ofKnown(stayingVoter, majority + 1);
-        Goal outsideCopy = ofKnown(site -> site.stays() && !voting.contains(domainOf.apply(site)), 1);
-        Goal anyCopies = ofKnown(_ -> true, copies);
-        target = rule(voterCopies, voterQuorum, outsideCopy, ofKnown(Site::stays, copies), anyCopies);
+        Goal outsideCopy = ofKnown(stayingServer.and(site -> !voting.contains(domainOf.apply(site))), 1);
+        Goal anyCopies = ofKnown(Site::server, copies);
+        target = rule(
+                inZones(stayingVoter, LEAST_COPIES),
+                voterCopies,
+                voterQuorum,
+                outsideCopy,
+                ofKnown(stayingServer, copies),
+                anyCopies);
         mostCopies = Math.max(anyCopies.domains(), voterCopies.domains() + outsideCopy.domains());
 
         // A machine that is only down for now stays too.
-        Goal survivors = goal(Site::stays, Math.clamp(domainsOf(Site::stays).size(), 1, 2), STAYING_LACK);
-        drained = rule(ofLive(stayingVoter, majority, VOTER_LACK), survivors);
+        Goal survivors = goal(stayingServer, Math.clamp(count(stayingServer, domainOf), 1, 2), STAYING_LACK);
+        drained = rule(inZones(stayingVoter, 2), ofLive(stayingVoter, majority, VOTER_LACK), survivors);
         thin = survivors.reachable() < survivors.domains();
 
-        checkpointQuorum = rule(anyQuorum);
-        checkpointTarget = rule(anyCopies);
-        Goal undrained = goal(Site::stays, copies, STAYING_LACK);
-        undrainedCheckpoint = undrained.reachable() < copies ? rule() : rule(undrained);
+        int layerCopies = Math.clamp(count(_ -> true, domainOf) + awaitedMachines, 1, LEAST_COPIES);
+        Goal anyLayers = ofKnown(_ -> true, layerCopies);
+        Goal layerZones = inZones(Site::stays, hasDominantZone() ? 1 : 2);
+        checkpointQuorum = rule(goal(_ -> true, layerCopies / 2 + 1, ANY_LACK));
+        checkpointTarget = rule(layerZones, anyLayers);
+        Goal undrained = goal(Site::stays, layerCopies, STAYING_LACK);
+        undrainedCheckpoint = undrained.reachable() < layerCopies ? rule() : rule(undrained);
+        Goal stayingLayers = ofLive(Site::stays, 2, STAYING_LACK);
+        drainedCheckpoint = rule(stayingLayers);
+        repairedCheckpoint = rule(layerZones, stayingLayers, anyLayers);
     }
 
     /**
@@ -102,6 +123,11 @@ public final class ReplicationPolicy {
     /** Returns what must have read back a durable blob before a draining node that holds it may stop. */
     public CopyRule afterDrains() {
         return drained;
+    }
+
+    /** Returns what must hold a checkpoint's layer before a draining node that holds it may stop. */
+    public CopyRule checkpointAfterDrains() {
+        return drainedCheckpoint;
     }
 
     /** Says whether some holders are all the copies that a durable blob should have, and all live. Any other is then surplus. */
@@ -126,15 +152,27 @@ public final class ReplicationPolicy {
 
     /**
      * Lists the disks whose nodes may take a seat beside some that are serving. A group that was founded with several seats on
-     * one machine is kept up there, for as long as there is no other.
+     * one machine is kept up there, for as long as there is no other. Only the zones with the fewest seats are listed.
      */
     public Stream<Disk> spares(Collection<Integer> serving, int seats) {
         Set<String> taken = machinesOf(serving);
         boolean crowded = seats > 1 && machines == 1;
-        return sites.values().stream()
-                .filter(site -> site.live() && site.stays())
+        List<Site> spares = sites.values().stream()
+                .filter(site -> site.server() && site.live() && site.stays())
                 .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.machine()))
-                .map(Site::disk);
+                .toList();
+        long fewest = spares.stream()
+                .mapToLong(site -> seatsBeside(site.disk().id(), serving))
+                .min()
+                .orElse(0);
+        return spares.stream().map(Site::disk).filter(disk -> seatsBeside(disk.id(), serving) == fewest);
+    }
+
+    /** Says whether the {@code serving} seats would be spread more evenly over the zones if one of them passed to a spare. */
+    public boolean isInCrowdedZone(int disk, Collection<Integer> serving) {
+        return zones > 1
+                && spares(serving, serving.size())
+                        .anyMatch(spare -> seatsBeside(spare.id(), serving) + 1 < seatsBeside(disk, serving));
     }
 
     /** Says whether a seat's machine has one of the others, in a group that could do better than to be all on one. */
@@ -153,8 +191,9 @@ public final class ReplicationPolicy {
         return shelf instanceof RetentionClass.Checkpoint ? checkpointTarget : target;
     }
 
-    CopyRule checkpointTarget() {
-        return checkpointTarget;
+    /** Returns the copies that repair keeps of a committed checkpoint's layer. */
+    CopyRule repairedCheckpoint() {
+        return repairedCheckpoint;
     }
 
     /** Picks the holders to keep. The latest come first, so a disk that was away, and may be again, gives way to its stand-in. */
@@ -179,23 +218,50 @@ public final class ReplicationPolicy {
     }
 
     private CopyRule rule(Goal... goals) {
-        return new CopyRule(sites, domainOf, goals);
+        return new CopyRule(sites, goals);
     }
 
     private Goal goal(Predicate<Site> kind, int wanted, String lack) {
-        return new Goal(kind, wanted, domainsOf(kind.and(Site::live)).size(), lack);
+        return new Goal(kind, domainOf, wanted, count(kind.and(Site::live), domainOf), lack);
     }
 
     private Goal ofLive(Predicate<Site> kind, int most, String lack) {
-        return goal(kind, Math.min(most, domainsOf(kind.and(Site::live)).size()), lack);
+        return goal(kind, Math.min(most, count(kind.and(Site::live), domainOf)), lack);
     }
 
     private Goal ofKnown(Predicate<Site> kind, int most) {
-        return goal(kind, Math.min(most, domainsOf(kind).size()), ANY_LACK);
+        return goal(kind, Math.min(most, count(kind, domainOf)), ANY_LACK);
     }
 
-    private Set<String> domainsOf(Predicate<Site> kind) {
-        return sites.values().stream().filter(kind).map(domainOf).collect(Collectors.toSet());
+    /** Counts only live zones, since nothing may wait for one that is lost. One zone alone asks for nothing. */
+    private Goal inZones(Predicate<Site> kind, int most) {
+        int live = count(kind.and(Site::live), Site::zone);
+        int wanted = Math.min(most, live);
+        return new Goal(kind, Site::zone, wanted > 1 ? wanted : 0, live, ZONE_LACK);
+    }
+
+    /** Says whether one zone has over two thirds of the nodes. A copy of every checkpoint would then swamp the others. */
+    private boolean hasDominantZone() {
+        List<String> ofNodes = sites.values().stream()
+                .filter(site -> site.live() && site.stays())
+                .map(Site::zone)
+                .toList();
+        return ofNodes.stream()
+                .distinct()
+                .anyMatch(zone -> 3 * Collections.frequency(ofNodes, zone) > 2 * ofNodes.size());
+    }
+
+    /** Counts the seats that are in a disk's zone. */
+    private long seatsBeside(int disk, Collection<Integer> seats) {
+        return seats.stream().filter(seat -> zoneOf(seat).equals(zoneOf(disk))).count();
+    }
+
+    private Optional<String> zoneOf(int disk) {
+        return Optional.ofNullable(sites.get(disk)).map(Site::zone);
+    }
+
+    private int count(Predicate<Site> kind, Function<Site, String> domain) {
+        return (int) sites.values().stream().filter(kind).map(domain).distinct().count();
     }
 
     private Set<String> machinesOf(Collection<Integer> disks) {

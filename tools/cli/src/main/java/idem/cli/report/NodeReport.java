@@ -80,6 +80,8 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
                 .put("disk", node.disk())
                 .put("address", node.address())
                 .put("machine", node.who().machine())
+                .put("zone", node.who().zone())
+                .put("server", node.isServer())
                 .put("cores", node.who().cores())
                 .put("standing", StatusReport.word(node.standing()))
                 .put("draining", node.draining())
@@ -100,14 +102,17 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
 
     private void addTo(Table table) {
         String address = node.address().toString();
+        String part = node.isServer() && role.equals("worker") ? "server" : role;
+        String place = (node.who().zone().isEmpty() ? "" : node.who().zone() + "/")
+                + node.who().machine();
         if (vitals == null) {
-            table.add(address, health(), role, node.who().machine(), "", "", "", "", "");
+            table.add(address, health(), part, place, "", "", "", "", "");
         } else {
             table.add(
                     address,
                     health(),
-                    role,
-                    node.who().machine(),
+                    part,
+                    place,
                     Units.count(shards()),
                     Units.cores(busyCores()) + " of " + node.who().cores(),
                     Units.bytes(vitals.heapUsedBytes()) + " of " + Units.bytes(vitals.heapMaxBytes()),
