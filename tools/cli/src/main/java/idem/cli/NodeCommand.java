@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.dashboard.ProbeServer;
 import idem.cluster.node.AddressUnavailableException;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
@@ -15,6 +16,7 @@ import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetSocketAddress;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +53,12 @@ final class NodeCommand extends Subcommand {
             description = "Where to listen, such as 0.0.0.0, if the address is not one of this machine's own.")
     private @Nullable String bind;
 
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Serve /healthz, /readyz and /metrics there, to anyone who can reach it.")
+    private @Nullable String http;
+
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder for this node alone.")
     private Path data = Path.of("");
 
@@ -86,7 +94,8 @@ final class NodeCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         ClusterConfig config = cluster.load();
-        try (NodeRunner node = Setup.attempt(() -> start(config))) {
+        try (NodeRunner node = Setup.attempt(() -> start(config));
+                ProbeServer _ = serveProbes(node)) {
             stderr().println("listening on " + address);
             node.warmUp(Duration.ofSeconds(warmUpS));
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, node));
@@ -121,6 +130,16 @@ final class NodeCommand extends Subcommand {
             throw CommandException.runFailed(
                     Errors.describe(e) + "; start the node again once " + data + " has room and its disk is well");
         }
+    }
+
+    private @Nullable ProbeServer serveProbes(NodeRunner node) {
+        String wanted = http;
+        return wanted == null
+                ? null
+                : Setup.attempt(() -> {
+                    Address at = Address.parse(wanted);
+                    return new ProbeServer(new InetSocketAddress(at.host(), at.port()), node);
+                });
     }
 
     /** A supervisor does not start a node again after bad usage, so a disk that is full or failing must not pass for that. */

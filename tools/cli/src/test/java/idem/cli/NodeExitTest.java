@@ -82,26 +82,7 @@ class NodeExitTest {
     }
 
     private Process start(String prelude) throws IOException {
-        return new ProcessBuilder(
-                        "sh",
-                        "-c",
-                        prelude + "; exec \"$0\" \"$@\"",
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx256m",
-                        "-XX:-OmitStackTraceInFastThrow",
-                        "-XX:-UsePerfData",
-                        // With the other compiler, a JVM that lacks the launcher's options must write a file first.
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        IdemCommand.class.getName(),
-                        "node",
-                        "--cluster=" + folder.resolve("cluster"),
-                        "--address=" + address,
-                        "--data=" + data,
-                        "--warm-up=0")
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+        return NodeProcess.start(
+                prelude, log, "--cluster=" + folder.resolve("cluster"), "--address=" + address, "--data=" + data);
     }
 }

@@ -8,6 +8,7 @@ import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.logs.NodeLogs;
+import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -163,6 +164,23 @@ public final class Node implements AutoCloseable {
         return member.refusal();
     }
 
+    Optional<String> whyNotReady() {
+        Membership membership = member.membership();
+        if (membership.currentLeader() == null) {
+            return Optional.of("it has not found the leader");
+        }
+        if (member.hasUnwritableDisk()) {
+            return Optional.of("it can't write to its disk");
+        }
+        boolean takesWork = membership.directory().records().stream()
+                .anyMatch(node -> node.disk() == member.disk() && node.isLive() && !node.draining());
+        return takesWork ? Optional.empty() : Optional.of("it is draining, or the cluster suspects it");
+    }
+
+    ProcessMetrics metrics() {
+        return ProcessMetrics.measure(settings.data(), member.hasUnwritableDisk(), transport);
+    }
+
     boolean hasEverJoined() {
         return data.identity().history() != 0;
     }
@@ -223,7 +241,7 @@ public final class Node implements AutoCloseable {
 
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
-                ProcessMetrics.measure(settings.data(), member.hasUnwritableDisk(), transport),
+                metrics(),
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
                 member.shortage().orElse(""));
     }

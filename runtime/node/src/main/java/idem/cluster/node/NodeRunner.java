@@ -2,9 +2,11 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
+import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.transport.ClusterGeneration;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * old one, and it starts again as if its process were new. So nothing that it held in memory crosses over. One that must part from a copy of its
  * folder does likewise.
  */
-public final class NodeRunner implements AutoCloseable {
+public final class NodeRunner implements NodeCondition, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
 
     private interface Change {
@@ -25,7 +27,7 @@ public final class NodeRunner implements AutoCloseable {
 
     private final NodeSettings settings;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
-    private @Nullable Node node;
+    private volatile @Nullable Node node;
     private volatile boolean failedToRestart;
 
     private NodeRunner(NodeSettings settings) {
@@ -65,6 +67,17 @@ public final class NodeRunner implements AutoCloseable {
     /** Says whether the node's folder has been admitted to the cluster, in this process's life or an earlier one. */
     public synchronized boolean hasEverJoined() {
         return node == null || node.hasEverJoined();
+    }
+
+    @Override
+    public Optional<String> whyNotReady() {
+        Node running = node;
+        return running == null ? Optional.of("it is restarting") : running.whyNotReady();
+    }
+
+    @Override
+    public Optional<ProcessMetrics> metrics() {
+        return Optional.ofNullable(node).map(Node::metrics);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package idem.cli.dashboard;
 
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import idem.cluster.client.ClusterException;
@@ -41,7 +40,11 @@ public final class LoopbackServer implements AutoCloseable {
     public LoopbackServer(int port, Function<String, Response> routes) throws IOException {
         this.routes = routes;
         try {
-            server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0, "/", this::handle);
+            server = HttpServer.create(
+                    new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
+                    0,
+                    "/",
+                    exchange -> answer(exchange).send(exchange));
         } catch (BindException e) {
             throw new IOException(
                     "can't listen on " + HOST + ":" + port + " (" + e.getMessage() + "); choose another --port", e);
@@ -62,27 +65,6 @@ public final class LoopbackServer implements AutoCloseable {
     @Override
     public void close() {
         server.stop(0);
-    }
-
-    private void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Response response = answer(exchange);
-            Headers headers = exchange.getResponseHeaders();
-            headers.set("Content-Type", response.type());
-            headers.set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'");
-            headers.set("Cross-Origin-Resource-Policy", "same-origin");
-            headers.set("X-Content-Type-Options", "nosniff");
-            headers.set("Cache-Control", "no-store");
-            if (response.type().equals(Response.DOWNLOAD)) {
-                headers.set("Content-Disposition", "attachment");
-            }
-            boolean bodiless =
-                    response.body().length == 0 || exchange.getRequestMethod().equals("HEAD");
-            exchange.sendResponseHeaders(response.status(), bodiless ? -1 : response.body().length);
-            if (!bodiless) {
-                exchange.getResponseBody().write(response.body());
-            }
-        }
     }
 
     private Response answer(HttpExchange exchange) {

@@ -3,6 +3,7 @@ package idem.cli.dashboard;
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.node.NodeCondition;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
@@ -34,8 +35,24 @@ public final class Metrics {
             metrics.gauge("control.stale", "Whether it has forgotten runs or results", Tags.empty(), stale ? 1 : 0);
             metrics.addCluster(sight.inspection());
         }
-        String text = metrics.registry.scrape();
-        metrics.registry.close();
+        return metrics.scrape();
+    }
+
+    /** What one node says of itself. Prometheus labels it by where it was scraped. */
+    static Response of(NodeCondition node) {
+        var metrics = new Metrics();
+        metrics.gauge(
+                "node.ready",
+                "Whether the node can take work",
+                Tags.empty(),
+                node.whyNotReady().isEmpty() ? 1 : 0);
+        node.metrics().ifPresent(vitals -> metrics.addVitals(Tags.empty(), vitals));
+        return metrics.scrape();
+    }
+
+    private Response scrape() {
+        String text = registry.scrape();
+        registry.close();
         return Response.ok("text/plain; version=0.0.4; charset=utf-8", text);
     }
 
