@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.dashboard.ProbeServer;
 import idem.cluster.node.AddressUnavailableException;
 import idem.cluster.node.LogBuffer;
 import idem.cluster.node.Node;
@@ -17,6 +18,7 @@ import idem.cluster.transport.Secrets;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetSocketAddress;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,12 @@ final class NodeCommand extends Subcommand {
             paramLabel = "HOST[:PORT]",
             description = "Where to listen, such as 0.0.0.0, if the address is not one of this machine's own.")
     private @Nullable String bind;
+
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Serve /healthz, /readyz and /metrics there, to anyone who can reach it.")
+    private @Nullable String http;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder for this node alone.")
     private Path data = Path.of("");
@@ -114,7 +122,8 @@ final class NodeCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         ClusterConfig config = cluster.load();
-        try (NodeRunner node = Setup.attempt(() -> start(config))) {
+        try (NodeRunner node = Setup.attempt(() -> start(config));
+                ProbeServer _ = serveProbes(node)) {
             if (graceS > 0) {
                 Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> handOver(node)));
             }
@@ -186,6 +195,16 @@ final class NodeCommand extends Subcommand {
             throw CommandException.runFailed(
                     Errors.describe(e) + "; start the node again once " + data + " has room and its disk is well");
         }
+    }
+
+    private @Nullable ProbeServer serveProbes(NodeRunner node) {
+        String wanted = http;
+        return wanted == null
+                ? null
+                : Setup.attempt(() -> {
+                    Address at = Address.parse(wanted);
+                    return new ProbeServer(new InetSocketAddress(at.host(), at.port()), node);
+                });
     }
 
     /** A supervisor does not start a node again after bad usage, so a disk that is full or failing must not pass for that. */
