@@ -26,6 +26,8 @@ import picocli.CommandLine.Spec;
 final class SimulateCommand implements Callable<Integer> {
     private static final int LEAST_FOR_STANDARD_FAULTS = 5;
 
+    private static final int LEAST_RENTED = 7;
+
     @Spec
     @SuppressWarnings("NullAway.Init") // picocli sets it.
     private CommandSpec command;
@@ -51,6 +53,12 @@ final class SimulateCommand implements Callable<Integer> {
             description = "With --nodes, play the main job's faults and print what each costs.")
     private boolean standardFaults;
 
+    @Option(
+            names = "--rented",
+            description =
+                    "Have machines go for good and others come, as in a cloud: workers, whole zones, and with notice.")
+    private boolean rented;
+
     @Override
     public Integer call() {
         if (schedules < 1) {
@@ -59,6 +67,10 @@ final class SimulateCommand implements Callable<Integer> {
         if (nodes != null ? nodes < 0 || (standardFaults && nodes < LEAST_FOR_STANDARD_FAULTS) : standardFaults) {
             throw CommandException.badUsage(
                     "--nodes can't be negative, and --standard-faults needs at least " + LEAST_FOR_STANDARD_FAULTS);
+        }
+        if (rented && (standardFaults || (nodes != null && nodes > 0 && nodes < LEAST_RENTED))) {
+            throw CommandException.badUsage(
+                    "--rented needs at least " + LEAST_RENTED + " nodes, and excludes --standard-faults");
         }
         // The simulated nodes' logs would bury the report.
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
@@ -77,7 +89,10 @@ final class SimulateCommand implements Callable<Integer> {
     private LongFunction<Verdict> simulator(Subject subject, PrintWriter out) {
         Integer whole = nodes;
         if (whole == null) {
-            return each -> Simulation.run(subject, each);
+            return each -> rented ? Simulation.runRented(subject, each) : Simulation.run(subject, each);
+        }
+        if (rented) {
+            return each -> ClusterSimulation.runRented(subject, whole, each);
         }
         if (!standardFaults) {
             return each -> ClusterSimulation.run(subject, whole, each);
@@ -90,7 +105,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
 
     private String options() {
-        return (nodes == null ? "" : " --nodes " + nodes) + (standardFaults ? " --standard-faults" : "");
+        return (nodes == null ? "" : " --nodes " + nodes)
+                + (standardFaults ? " --standard-faults" : "")
+                + (rented ? " --rented" : "");
     }
 
     private Subject subject() {

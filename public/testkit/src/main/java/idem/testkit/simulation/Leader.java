@@ -71,7 +71,7 @@ final class Leader {
         }
     }
 
-    private CompletableFuture<?> propose(RunCommand command) {
+    CompletableFuture<?> propose(RunCommand command) {
         List<BlobRef> lacking = command instanceof RunCommand.Save save
                 ? save.results().stream()
                         .filter(cluster.lacksCopies)
@@ -81,7 +81,7 @@ final class Leader {
         if (!lacking.isEmpty()) {
             return CompletableFuture.failedFuture(new TooFewCopiesException(lacking));
         }
-        if (command instanceof RunCommand.Reassign) {
+        if (command instanceof RunCommand.Reassign || command instanceof RunCommand.Commit) {
             cluster.proposedNs.put(command, cluster.timeline.nowNs());
         }
         var proposal = new CompletableFuture<Void>();

@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import idem.engine.frames.ProgramThread;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a program under one schedule of faults, with a checker for each promise. */
@@ -58,15 +60,27 @@ public final class Simulation {
         return run(subject, Conditions.draw(new Dice(seed)), seed);
     }
 
+    /** As {@link #run}, with the {@link Preemptions} of rented machines besides. */
+    public static Verdict runRented(Subject subject, long seed) {
+        return onOwnThread(() -> {
+            var dice = new Dice(seed);
+            var simulation = new Simulation(subject, Conditions.draw(dice), seed);
+            new Preemptions(simulation.cluster, dice).begin();
+            return simulation.finish();
+        });
+    }
+
     /** Runs without faults, but suspends objects at every poll, and each time replaces them with a restored snapshot. */
     public static Verdict runWithRoundTrips(Subject subject) {
         return run(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
     }
 
     static Verdict run(Subject subject, Conditions conditions, long seed) {
-        return CompletableFuture.supplyAsync(
-                        () -> new Simulation(subject, conditions, seed).finish(),
-                        task -> new ProgramThread(task, "schedule").start())
+        return onOwnThread(() -> new Simulation(subject, conditions, seed).finish());
+    }
+
+    private static Verdict onOwnThread(Supplier<Verdict> schedule) {
+        return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
     }
 
@@ -115,17 +129,21 @@ public final class Simulation {
         seen = entry.state;
         checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));
         if (entry.command != null && seen.course().epoch() != before.course().epoch()) {
-            cluster.coverage.count(describe(entry.command));
+            cluster.coverage.count(describe(entry.command, before.course()));
             faults.epochEnded();
         }
     }
 
-    private static String describe(RunCommand endOfEpoch) {
+    private static String describe(RunCommand endOfEpoch, ExecutionState before) {
+        if (endOfEpoch instanceof RunCommand.Commit commit && !commit.moves().isEmpty()) {
+            return "epochs committed without a lost node";
+        }
         if (endOfEpoch instanceof RunCommand.Reassign reassign) {
             return switch (reassign.cause()) {
                 case PLACEMENT -> "placements";
                 case LOST_NODE -> "recoveries from a lost node";
-                case LOST_CHECKPOINT -> "recoveries from a lost checkpoint";
+                case LOST_CHECKPOINT ->
+                    before.nextFallback().isPresent() ? "returns to a fallback" : "recoveries from a lost checkpoint";
             };
         }
         boolean stalled =

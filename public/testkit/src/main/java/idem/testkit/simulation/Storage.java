@@ -3,6 +3,7 @@ package idem.testkit.simulation;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
+import idem.engine.run.Fallback;
 import idem.engine.run.RunState;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -114,6 +115,16 @@ final class Storage {
 
     void destroyCheckpoints() {
         disks().forEach(disk -> disk.delete(copy -> copy.epoch() != Disk.DURABLE));
+    }
+
+    /** Destroys every checkpoint but those of the fallback that is secured, as the loss of all workers would. */
+    void destroyAllButFallback() {
+        Set<String> spared = cluster.log.state().course().fallbacks().stream()
+                .filter(Fallback::secured)
+                .flatMap(Fallback::blobs)
+                .map(BlobRef::sha256)
+                .collect(Collectors.toSet());
+        disks().forEach(disk -> disk.delete(copy -> copy.epoch() != Disk.DURABLE && !spared.contains(copy.sha256())));
     }
 
     /** Destroys every copy of everything but the results. */

@@ -3,10 +3,10 @@ package idem.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import idem.bench.jobs.Workload;
 import idem.testkit.simulation.Campaign;
 import idem.testkit.simulation.Coverage;
 import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Workload;
 import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;

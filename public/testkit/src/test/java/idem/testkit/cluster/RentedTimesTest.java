@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class RentedTimesTest {
     private static final int NODES = 24;
     private static final Fleet FLEET = new Fleet(6, 3);
-    private static final int PERIODS = Integer.getInteger("idem.periods", 450);
+    private static final int PERIODS = Integer.getInteger("idem.periods", 900);
     private static final long SEED = Long.getLong("idem.seed", 1);
     private static final long SYNC_MS = Long.getLong("idem.syncMs", 4);
     private static final String ROWS = System.getProperty("idem.rows", "WORKER_EVERY_2_S");

@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.Roster;
@@ -27,8 +28,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,8 +158,8 @@ final class Coordinators {
         if (running.isEmpty()) {
             return;
         }
-        List<Member> live = members(facts, NodeState.LIVE);
-        List<Member> suspected = members(facts, NodeState.SUSPECTED);
+        List<Member> live = members(facts, NodeRecord::isLive);
+        List<Member> suspected = members(facts, node -> node.standing() == NodeState.SUSPECTED);
         for (RunRecord run : running) {
             if (!run.origin().isOfThisBuild()) {
                 stopForeign(run);
@@ -169,7 +172,10 @@ final class Coordinators {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.tag()));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
-                    coordinator.update(run.state(), live, suspected);
+                    coordinator.update(
+                            run.state(),
+                            live,
+                            withVacancies(suspected, run.state().course().mostOwners() - live.size(), facts));
                     progress.put(run.id(), coordinator.progress());
                     note(
                             run.id(),
@@ -183,9 +189,23 @@ final class Coordinators {
         }
     }
 
-    private static List<Member> members(Facts facts, NodeState standing) {
+    /**
+     * Adds workers that have been forgotten, as far as a run is {@code lacking} nodes that it once had. Others may be rented in
+     * their place, so a run that does not fit the rest waits for that, instead of failing.
+     */
+    private static List<Member> withVacancies(List<Member> suspected, int lacking, Facts facts) {
+        if (lacking <= suspected.size()) {
+            return suspected;
+        }
+        List<Member> forgotten = members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer());
+        return Stream.concat(suspected.stream(), forgotten.reversed().stream())
+                .limit(lacking)
+                .toList();
+    }
+
+    private static List<Member> members(Facts facts, Predicate<NodeRecord> which) {
         return facts.ledger().roster().disks().stream()
-                .filter(node -> node.standing() == standing)
+                .filter(which)
                 .map(node -> new Member(
                         node.node(),
                         node.former(),
@@ -219,8 +239,10 @@ final class Coordinators {
             case CHECKPOINT ->
                 "it waits for a checkpoint on nodes that are out of reach"
                         + (holdup.disks().isEmpty() ? "" : nodes)
-                        + ", and will start again from its beginning if that should be quicker; " + advice;
-            case ROOM -> "it has filled the nodes that are up, and waits for the others" + nodes + "; " + advice;
+                        + ", and will go back to an earlier one, or to its beginning, if that should be quicker; "
+                        + advice;
+            case ROOM ->
+                "it has filled the nodes that are up, and waits for the others" + nodes + "; add nodes, " + advice;
             case AGREEMENT ->
                 "its new results are withheld until the shards that moved or were recovered have caught up, and the"
                         + " others have compared what they sent; an object that can't be paused may hold that up";

@@ -55,6 +55,7 @@ public final class Leadership implements BlobCatalogue {
     private final RecoveryHandler recovery;
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
+    private final FallbackKeeper fallbacks;
     private final LayerLocations layers = new LayerLocations();
 
     public Leadership(
@@ -96,6 +97,7 @@ public final class Leadership implements BlobCatalogue {
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
         this.nodes = new NodeHandler(term, seats, audit, policy, layers);
+        this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, seats, audit);
         this.lateNodes = new LateNodeNotifier(self, calls);
     }
@@ -120,6 +122,7 @@ public final class Leadership implements BlobCatalogue {
         queue.tick(ledger);
         runs.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
+        fallbacks.tick(ledger, clock.millis());
         reaper.tick(ledger.roster(), clock.millis());
     }
 
@@ -195,6 +198,7 @@ public final class Leadership implements BlobCatalogue {
                                     .offload(() -> new Wanted(
                                             ledger.durableBlobs(),
                                             ledger.layers(),
+                                            ledger.fallbackLayers(),
                                             ledger.running().stream()
                                                     .map(RunRecord::id)
                                                     .collect(Collectors.toSet()),
@@ -258,10 +262,13 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private Reply locate(Ledger ledger, String sha256) {
-        return new Reply.Located(
-                Stream.concat(ledger.holdersOf(sha256).stream(), layers.repairedCopiesOf(sha256).stream())
-                        .distinct()
-                        .toList());
+        List<Integer> recorded = ledger.holdersOf(sha256);
+        if (recorded.isEmpty() && !layers.areSurveyed()) {
+            return new Reply.NotYet("the disks have not been surveyed yet");
+        }
+        return new Reply.Located(Stream.concat(recorded.stream(), layers.repairedCopiesOf(sha256).stream())
+                .distinct()
+                .toList());
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {

@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Fallback;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -115,17 +117,25 @@ public record Ledger(
         return blobs.values().stream().map(this::locate).toList();
     }
 
-    /** Lists the blobs of the running runs' committed checkpoints, each once. */
+    /** Lists the blobs of the running runs' committed checkpoints and fallbacks, each once. */
     public List<BlobRef> layers() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         running().stream()
-                .flatMap(run -> run.state().course().shards().stream())
-                .flatMap(shard -> shard.checkpoint().stream())
+                .flatMap(run -> run.state().course().layersInUse())
                 .filter(layer -> !layer.isInitial())
                 .map(Layer::blob)
                 .distinct()
                 .forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
         return List.copyOf(blobs.values());
+    }
+
+    /** Returns the hashes of those {@link #layers} that the servers must have. */
+    public Set<String> fallbackLayers() {
+        return running().stream()
+                .flatMap(run -> run.state().course().fallbacks().stream())
+                .flatMap(Fallback::blobs)
+                .map(BlobRef::sha256)
+                .collect(Collectors.toSet());
     }
 
     /** Returns every holder that {@link #durableBlobs} lists for some content, since repair relies on any of them. */

@@ -247,7 +247,7 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     @Override
     public CompletableFuture<Wanted> wanted() {
         return CompletableFuture.completedFuture(
-                new Wanted(List.copyOf(named.values()), List.of(), Set.copyOf(running), disposal));
+                new Wanted(List.copyOf(named.values()), List.of(), Set.of(), Set.copyOf(running), disposal));
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class Coordinator {
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
     private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final ChurnPolicy churn = new ChurnPolicy();
     private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
@@ -114,7 +115,12 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
-            if (course.committed() != termination.epoch()) {
+            boolean recovered =
+                    known != null && course.recoveries() > known.course().recoveries();
+            if (recovered) {
+                churn.recovered();
+            }
+            if (recovered || course.committed() != termination.epoch()) {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
@@ -138,7 +144,7 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
+            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation());
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full ->
@@ -194,17 +200,15 @@ public final class Coordinator {
         if (proposer.isDeciding() || pool.admitted().isEmpty()) {
             return;
         }
-        boolean lost = now.hasOwnersOutside(pool.live());
-        if (!lost) {
+        Set<Integer> lost = now.ownersOutside(pool.live());
+        if (lost.isEmpty()) {
             pool.judge(now.epoch().owners());
         }
         if (now.epoch().owners().contains(Owner.NOBODY.node())) {
             mover.start(now);
-        } else if (lost) {
-            long nowNs = nanoClock.getAsLong();
-            scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
-        } else if (now.hasOwnersOutside(pool.admitted())) {
+        } else if (!lost.isEmpty() || now.epoch().isPartial()) {
+            recover(now, lost);
+        } else if (!now.ownersOutside(pool.admitted()).isEmpty()) {
             mover.evacuate(now);
         } else if (now.course().ended()) {
             finish(now.course());
@@ -216,6 +220,39 @@ public final class Coordinator {
                 moveOrCall(now);
             }
         }
+    }
+
+    private void recover(EpochContext now, Set<Integer> lost) {
+        long nowNs = nanoClock.getAsLong();
+        OpenEpoch epoch = now.epoch();
+        if (epoch.isPartial() && epoch.isComplete()) {
+            commitSurvivors(now, nowNs);
+        } else if (checkpointWanted && epoch.canDoWithout(lost) && churn.awaitsSurvivors(epoch.number(), nowNs)) {
+            epoch.exclude(lost, network);
+        } else {
+            scheduler.lost(nowNs);
+            mover.recover(now, nowNs);
+        }
+    }
+
+    /** The same entry must replace the excluded shards. One that was only paused would take the commit for its own. */
+    private void commitSurvivors(EpochContext now, long nowNs) {
+        List<RunCommand.Move> moves = mover.replaceExcluded(now, nowNs);
+        if (moves.isEmpty()) {
+            mover.recover(now, nowNs);
+            return;
+        }
+        LOG.log(
+                Level.DEBUG,
+                () -> "epoch " + now.epoch().number() + " commits without nodes "
+                        + now.epoch().excluded());
+        if (!Boolean.getBoolean("x.eager")) {
+            scheduler.completed(
+                    nowNs,
+                    now.epoch().longestSnapshotNs(),
+                    now.epoch().busyShares(pool.coresByNode()).getMax());
+        }
+        proposeCommit(now, RunCommand.Verdict.MOVING, moves);
     }
 
     private void finish(ExecutionState course) {
@@ -257,7 +294,7 @@ public final class Coordinator {
 
     private void commit(EpochContext now) {
         int epoch = now.epoch().number();
-        List<Report.Checkpoint> checkpoints = now.epoch().checkpoints();
+
         if (termination.epoch() != epoch) {
             termination = termination.then(epoch, now.epoch().census());
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
@@ -273,16 +310,19 @@ public final class Coordinator {
             verdict = RunCommand.Verdict.MOVING;
         }
         String fault = verdict == RunCommand.Verdict.ENDED ? termination.audit(results.saved()) : null;
-        RunCommand command = fault != null
-                ? new RunCommand.Fail(fault)
-                : new RunCommand.Commit(
-                        epoch,
-                        checkpoints.stream().map(Report.Checkpoint::layer).toList(),
-                        verdict,
-                        (nanoClock.getAsLong() - runningSinceNs) / 1_000_000);
+        if (fault != null) {
+            proposer.decide(new RunCommand.Fail(fault));
+        } else {
+            churn.committedInFull();
+            proposeCommit(now, verdict, List.of());
+        }
+    }
+
+    private void proposeCommit(EpochContext now, RunCommand.Verdict verdict, List<RunCommand.Move> moves) {
+        long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
-        proposer.decide(command);
+        proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs, moves));
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {
@@ -296,7 +336,7 @@ public final class Coordinator {
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
         if (outage.favoursStartingAfresh(now.course())) {
-            startAfresh(now, away.shard(), away.incarnation());
+            rollBack(now, away.shard(), away.incarnation());
         }
     }
 
@@ -312,7 +352,7 @@ public final class Coordinator {
         outage.hear(lack, disks, runningSinceNs);
     }
 
-    private void startAfresh(EpochContext now, int shard, int incarnation) {
+    private void rollBack(EpochContext now, int shard, int incarnation) {
         if (!pool.admitted().isEmpty() && now.course().isCurrent(shard, incarnation)) {
             mover.deal(now, RunCommand.Cause.LOST_CHECKPOINT);
         }

@@ -1,22 +1,25 @@
 package idem.engine.coordinator;
 
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.ExecutionState;
-import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
@@ -25,6 +28,9 @@ final class OpenEpoch {
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private final Set<Integer> awaitingPins = new TreeSet<>();
+    /** The lost nodes that the epoch is to commit without. Shards may have heard that from an earlier leader. */
+    private final Set<Integer> excluded = new TreeSet<>();
+
     private boolean crowded;
 
     OpenEpoch(ExecutionState course) {
@@ -55,10 +61,15 @@ final class OpenEpoch {
         for (Report.Checkpoint checkpoint : status.checkpoints()) {
             // Reports can overtake each other.
             Report.Checkpoint latest =
-                    checkpoints.merge(checkpoint.shard(), checkpoint, (old, next) -> old.awaitsPins() ? next : old);
+                    checkpoints.merge(checkpoint.shard(), checkpoint, (old, next) -> isLater(next, old) ? next : old);
             var _ = latest.awaitsPins() ? awaitingPins.add(latest.shard()) : awaitingPins.remove(latest.shard());
+            excluded.addAll(latest.excluded());
         }
-        if (isSealed()) {
+        if (isPartial()) {
+            if (status.checkpoints().isEmpty() || !status.checkpoints().stream().allMatch(this::isResealed)) {
+                tellOfExcluded(node, network);
+            }
+        } else if (isSealed()) {
             tellOfPins(wasSealed ? Set.of(node) : owners, network);
         }
     }
@@ -73,11 +84,39 @@ final class OpenEpoch {
     }
 
     boolean isComplete() {
-        return isSealed() && awaitingPins.isEmpty();
+        return isPartial()
+                ? IntStream.range(0, course.shards().size())
+                        .allMatch(shard -> isExcluded(shard) || isResealed(checkpoints.get(shard)))
+                : isSealed() && awaitingPins.isEmpty();
     }
 
-    List<Report.Checkpoint> checkpoints() {
-        return new ArrayList<>(checkpoints.values());
+    boolean isPartial() {
+        return !excluded.isEmpty();
+    }
+
+    Set<Integer> excluded() {
+        return excluded;
+    }
+
+    /** Says whether the epoch could commit without some owners. It can't once shards have been told that all pins are in. */
+    boolean canDoWithout(Set<Integer> lost) {
+        return (isPartial() || !isSealed())
+                && owners.stream().anyMatch(node -> !lost.contains(node) && !excluded.contains(node));
+    }
+
+    void exclude(Set<Integer> lost, Network network) {
+        if (excluded.addAll(lost)) {
+            owners.stream().filter(node -> !excluded.contains(node)).forEach(node -> tellOfExcluded(node, network));
+        }
+    }
+
+    /** Returns each shard's part in the commit of the complete epoch. */
+    List<NewLayers> layers() {
+        return IntStream.range(0, course.shards().size())
+                .mapToObj(shard -> isExcluded(shard)
+                        ? new NewLayers(course.shards().get(shard).checkpoint(), 0)
+                        : Objects.requireNonNull(checkpoints.get(shard)).layer())
+                .toList();
     }
 
     TerminationCounts census() {
@@ -125,6 +164,23 @@ final class OpenEpoch {
                 busy.getMin(),
                 busy.getMax(),
                 busy.getAverage());
+    }
+
+    private static boolean isLater(Report.Checkpoint next, Report.Checkpoint old) {
+        int more = next.excluded().size() - old.excluded().size();
+        return more > 0 || (more == 0 && old.awaitsPins());
+    }
+
+    private boolean isExcluded(int shard) {
+        return excluded.contains(course.shards().get(shard).owner().node());
+    }
+
+    private boolean isResealed(Report.@Nullable Checkpoint checkpoint) {
+        return checkpoint != null && checkpoint.excluded().size() == excluded.size();
+    }
+
+    private void tellOfExcluded(int node, Network network) {
+        network.toHost(node, new Direction.Exclude(number(), List.copyOf(excluded)).toPacket());
     }
 
     private boolean isSealed() {

@@ -39,7 +39,10 @@ final class OutageTimer {
 
     /** Says whether the wait for a checkpoint, of which it has just heard, has lasted long enough. */
     boolean favoursStartingAfresh(ExecutionState course) {
-        return heardNs - sinceNs >= Math.max(LEAST_PATIENCE_NS, course.ranMs() * 1_000_000);
+        long patienceNs = course.nextFallback()
+                .map(fallback -> (course.ranMs() - fallback.ranMs()) * 1_000_000)
+                .orElseGet(() -> Math.max(LEAST_PATIENCE_NS, course.ranMs() * 1_000_000));
+        return heardNs - sinceNs >= patienceNs;
     }
 
     void end() {

@@ -96,6 +96,16 @@ final class ShardMover {
         evacuate(now);
     }
 
+    /** As {@link #recover}, but returns the moves for a partial commit to make. There are none if no other node is admitted. */
+    List<RunCommand.Move> replaceExcluded(EpochContext now, long nowNs) {
+        lending.hurry(nowNs);
+        abandonMoves();
+        List<Member> others = pool.admitted().stream()
+                .filter(member -> !now.epoch().excluded().contains(member.node()))
+                .toList();
+        return others.isEmpty() ? List.of() : movesOnto(others, now);
+    }
+
     void abandonMoves() {
         handovers.abandon();
     }
@@ -107,17 +117,21 @@ final class ShardMover {
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */
     void evacuate(EpochContext now) {
-        ExecutionState course = now.course();
-        move(
-                course,
-                now.rebalancer().house(now.nodes(), pool.admitted(), standbys.successors(course)).entrySet().stream()
-                        .map(home -> new RunCommand.Move(
-                                home.getKey(),
-                                home.getValue(),
-                                pool.isLive(now.nodes()[home.getKey()])
-                                        ? RunCommand.Cause.PLACEMENT
-                                        : RunCommand.Cause.LOST_NODE))
-                        .toList());
+        move(now.course(), movesOnto(pool.admitted(), now));
+    }
+
+    /** Finds new owners among {@code members} for the shards of all other nodes. */
+    private List<RunCommand.Move> movesOnto(List<Member> members, EpochContext now) {
+        return now.rebalancer().house(now.nodes(), members, standbys.successors(now.course())).entrySet().stream()
+                .map(home -> new RunCommand.Move(
+                        home.getKey(), home.getValue(), causeOfLeaving(now.nodes()[home.getKey()], now)))
+                .toList();
+    }
+
+    private RunCommand.Cause causeOfLeaving(int node, EpochContext now) {
+        return pool.isLive(node) && !now.epoch().excluded().contains(node)
+                ? RunCommand.Cause.PLACEMENT
+                : RunCommand.Cause.LOST_NODE;
     }
 
     void nameSuccessors(EpochContext now) {

@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.Retention;
@@ -70,14 +69,12 @@ final class Views {
 
     private static Map<Integer, List<Long>> layersByDisk(ExecutionState course) {
         Map<Integer, List<Long>> layers = new HashMap<>();
-        for (ShardRecord shard : course.shards()) {
-            for (Layer layer : shard.checkpoint()) {
-                long key = Retention.key(layer.epoch(), layer.blob().sha256());
-                for (int disk : layer.blob().holders()) {
-                    layers.computeIfAbsent(disk, _ -> new ArrayList<>()).add(key);
-                }
+        course.layersInUse().forEach(layer -> {
+            long key = Retention.key(layer.epoch(), layer.blob().sha256());
+            for (int disk : layer.blob().holders()) {
+                layers.computeIfAbsent(disk, _ -> new ArrayList<>()).add(key);
             }
-        }
+        });
         return layers;
     }
 

@@ -300,7 +300,7 @@ public final class FutureTable {
         // Each is an array by itself, so that its chunks stay the same whatever comes before it.
         held.attached().forEach(words -> out.writeInts(words, 0, words.length));
         out.writeInts(flags.array(), 0, flags.size());
-        observedValues.write(out, deferred == null);
+        observedValues.write(out);
         links.forEach(link -> inUse.add(link.name()));
         indirect = new LinkedHashSet<>(held.largeInUse());
         indirect.removeIf(name -> isHome.test(name.caller()) || inUse.contains(name));

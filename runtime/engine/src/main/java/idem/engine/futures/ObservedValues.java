@@ -154,10 +154,9 @@ public final class ObservedValues {
         List.copyOf(heard.keySet()).forEach(name -> compare(settled.apply(name)));
     }
 
-    /** An interim checkpoint is used beside the homes' committed ones, and so needs more. */
-    void write(ImageWriter out, boolean interim) {
-        long spared = interim ? 0 : Math.max(0, atCommitted - dropped);
-        write(own.stream().skip(spared).toList(), out);
+    /** Writes even those that the commit will drop, since a home may be excluded from it, and stay at its older checkpoint. */
+    void write(ImageWriter out) {
+        write(own, out);
         write(
                 heard.entrySet().stream()
                         .map(entry -> new Sighting(entry.getKey(), entry.getValue().hash))

@@ -307,6 +307,7 @@ public final class RunHost implements AutoCloseable {
             case Direction.View view -> see(view);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
+            case Direction.Exclude lost -> runners.tellAll(shard -> shard.exclude(lost));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());

@@ -41,6 +41,7 @@ public final class Links {
 
     private final TrafficCounter urgentBatches = new TrafficCounter();
     private List<Owner> owners;
+    private List<Integer> excluded = List.of();
     private int checkpointed;
     private long logBytes;
     private long backlogBytes;
@@ -242,9 +243,14 @@ public final class Links {
         toConfirm.clear();
     }
 
-    /** Says whether the checkpoint has heard from all the receivers that it asked. */
+    /** Names the nodes whose shards take no checkpoint in the open epoch, so that this shard's must hold all that they were sent. */
+    public void setExcluded(List<Integer> nodes) {
+        excluded = nodes;
+    }
+
+    /** Says whether the checkpoint has heard from all the receivers that it asked, but for those that are excluded. */
     public boolean canSeal() {
-        return outgoing.values().stream().allMatch(OutLink::canSeal);
+        return outgoing.values().stream().allMatch(link -> link.canSeal() || excluded.contains(link.node()));
     }
 
     /** Says whether all that was sent before the checkpoint is known to have arrived. */
@@ -253,7 +259,7 @@ public final class Links {
     }
 
     public List<InFlight> seal() {
-        return gather(link -> link.seal(checkpointed));
+        return gather(link -> excluded.contains(link.node()) ? link.sealUncovered() : link.seal(checkpointed));
     }
 
     /** Returns every batch that is in no committed checkpoint of its receiver's. */

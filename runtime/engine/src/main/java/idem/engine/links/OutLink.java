@@ -205,6 +205,12 @@ final class OutLink {
         return read(uncovered(epoch, Math.max(endAtCheckpoint, logStart)));
     }
 
+    /** As {@link #seal}, where the receiver stays at its committed checkpoint. */
+    List<Batch> sealUncovered() {
+        coveredAtSeal = logStart;
+        return read(log.subList(0, (int) Math.max(0, endAtCheckpoint - logStart)));
+    }
+
     List<Batch> log() {
         return read(log);
     }

@@ -41,6 +41,9 @@ public sealed interface Direction {
     /** Every shard has sealed its checkpoint of {@code epoch}, so these shards of the host's have had all its pins. */
     record PinsArrived(int epoch, List<Integer> shards) implements Direction {}
 
+    /** These nodes are lost, and {@code epoch} is to commit without them. Their shards keep the checkpoints that they had. */
+    record Exclude(int epoch, List<Integer> nodes) implements Direction {}
+
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
     record Successors(List<StandbyAssignment> successions, boolean moving) implements Direction {}
 

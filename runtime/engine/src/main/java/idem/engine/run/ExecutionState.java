@@ -5,6 +5,10 @@ import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The part of a run's state that changes from epoch to epoch.
@@ -17,6 +21,8 @@ import java.util.List;
  * @param recoveries how many times shards were started again because of a loss
  * @param rollbacks how many shards that affected, in all
  * @param ranMs about how long it would take to compute the committed checkpoints again
+ * @param fallbacks at most two, of which the earlier is secured
+ * @param mostOwners how many nodes it has run on at once
  */
 public record ExecutionState(
         @Tag(1) int epoch,
@@ -26,7 +32,9 @@ public record ExecutionState(
         @Tag(5) int recoveries,
         @Tag(6) long rollbacks,
         @Tag(7) long ranMs,
-        @Tag(8) List<ShardRecord> shards) {
+        @Tag(8) List<ShardRecord> shards,
+        @Tag(9) List<Fallback> fallbacks,
+        @Tag(10) int mostOwners) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 
@@ -34,7 +42,16 @@ public record ExecutionState(
 
     static ExecutionState unplaced(int shards) {
         return new ExecutionState(
-                1, 0, 0, false, 0, 0, 0, Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())));
+                1,
+                0,
+                0,
+                false,
+                0,
+                0,
+                0,
+                Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())),
+                List.of(),
+                0);
     }
 
     /** Says whether a coordinator has ever placed the run. */
@@ -52,41 +69,63 @@ public record ExecutionState(
         return shard >= 0 && shard < shards.size() && shards.get(shard).owner().incarnation() == incarnation;
     }
 
+    /** Lists the layers of the committed checkpoints and of the fallbacks, all of which the disks must keep. */
+    public Stream<Layer> layersInUse() {
+        return Stream.concat(
+                        shards.stream().map(ShardRecord::checkpoint),
+                        fallbacks.stream().flatMap(kept -> kept.checkpoints().stream()))
+                .flatMap(List::stream);
+    }
+
+    /** Returns what the run would go back to if it lost a committed checkpoint, unless that is its beginning. */
+    public Optional<Fallback> nextFallback() {
+        return otherFallbacks().stream().reduce((_, later) -> later);
+    }
+
     ExecutionState reassign(RunCommand.Reassign command) {
-        boolean afresh = command.cause() == RunCommand.Cause.LOST_CHECKPOINT;
-        if (command.epoch() != epoch || (afresh && command.moves().size() != shards.size())) {
+        boolean rollback = command.cause() == RunCommand.Cause.LOST_CHECKPOINT;
+        if (command.epoch() != epoch || (rollback && command.moves().size() != shards.size())) {
             return this;
         }
-        List<ShardRecord> next = new ArrayList<>(shards);
-        for (RunCommand.Move move : command.moves()) {
-            List<Layer> checkpoint =
-                    afresh ? List.of() : shards.get(move.shard()).checkpoint();
-            next.set(move.shard(), new ShardRecord(new Owner(move.node(), epoch + 1), checkpoint));
-        }
-        long lost = command.moves().size() - command.count(RunCommand.Cause.PLACEMENT);
-        return new ExecutionState(
-                epoch + 1,
-                committed,
-                slackWords,
-                ended && !afresh,
-                recoveries + (lost > 0 ? 1 : 0),
-                rollbacks + lost,
-                afresh ? 0 : ranMs,
-                next);
+        return (rollback ? rolledBack() : this).nextEpoch(command.moves());
     }
 
     ExecutionState commit(RunCommand.Commit command) {
         if (command.epoch() != epoch) {
             return this;
         }
-        List<ShardRecord> next = new ArrayList<>(shards.size());
-        for (int shard = 0; shard < shards.size(); shard++) {
-            ShardRecord before = shards.get(shard);
-            next.add(new ShardRecord(before.owner(), command.layers().get(shard).on(before.checkpoint())));
-        }
         long slack = command.verdict() == RunCommand.Verdict.STALLED ? LEAST_SLACK_WORDS : 0;
         boolean last = command.verdict() == RunCommand.Verdict.ENDED;
-        return new ExecutionState(epoch + 1, epoch, slack, last, recoveries, rollbacks, ranMs + command.ranMs(), next);
+        List<ShardRecord> next = shardsWith(
+                shard -> command.layers().get(shard).on(shards.get(shard).checkpoint()));
+        return new ExecutionState(
+                        epoch,
+                        epoch,
+                        slack,
+                        last,
+                        recoveries,
+                        rollbacks,
+                        ranMs + command.ranMs(),
+                        next,
+                        fallbacks,
+                        mostOwners)
+                .nextEpoch(command.moves());
+    }
+
+    ExecutionState beginFallback() {
+        var latest = new Fallback(committed, ranMs, checkpoints(), false);
+        return with(
+                shards,
+                Stream.concat(fallbacks.stream().filter(Fallback::secured), Stream.of(latest))
+                        .toList());
+    }
+
+    ExecutionState secureFallback(RunCommand.SecureFallback command) {
+        return fallbacks.stream()
+                .filter(kept -> kept.committed() == command.committed() && !kept.secured())
+                .findAny()
+                .map(kept -> with(shards, List.of(kept.securedOn(command.holders()))))
+                .orElse(this);
     }
 
     /** It abandons the open epoch, so nothing that the former owners proposed can take effect. */
@@ -94,10 +133,96 @@ public record ExecutionState(
         List<ShardRecord> next = shards.stream()
                 .map(shard -> new ShardRecord(Owner.NOBODY, shard.checkpoint()))
                 .toList();
-        return new ExecutionState(epoch + 1, committed, slackWords, ended, recoveries, rollbacks, ranMs, next);
+        return with(next, fallbacks).nextEpoch(List.of());
     }
 
     ExecutionState withoutShards() {
-        return new ExecutionState(epoch, committed, slackWords, ended, recoveries, rollbacks, ranMs, List.of());
+        return with(List.of(), List.of());
+    }
+
+    private ExecutionState nextEpoch(List<RunCommand.Move> moves) {
+        List<ShardRecord> next = new ArrayList<>(shards);
+        for (RunCommand.Move move : moves) {
+            next.set(
+                    move.shard(),
+                    new ShardRecord(
+                            new Owner(move.node(), epoch + 1),
+                            shards.get(move.shard()).checkpoint()));
+        }
+        long lost = moves.stream()
+                .filter(move -> move.cause() != RunCommand.Cause.PLACEMENT)
+                .count();
+        int owners = (int)
+                next.stream().map(shard -> shard.owner().node()).distinct().count();
+        return new ExecutionState(
+                epoch + 1,
+                committed,
+                slackWords,
+                ended,
+                recoveries + (lost > 0 ? 1 : 0),
+                rollbacks + lost,
+                ranMs,
+                next,
+                fallbacks,
+                Math.max(mostOwners, owners));
+    }
+
+    /** Going back to a fallback counts as committing it now, which rules out every interim checkpoint from before. */
+    private ExecutionState rolledBack() {
+        Fallback target = nextFallback().orElse(null);
+        return target == null
+                ? new ExecutionState(
+                        epoch,
+                        committed,
+                        slackWords,
+                        false,
+                        recoveries,
+                        rollbacks,
+                        0,
+                        shardsWith(_ -> List.of()),
+                        List.of(),
+                        mostOwners)
+                : new ExecutionState(
+                        epoch,
+                        epoch,
+                        0,
+                        false,
+                        recoveries,
+                        rollbacks,
+                        target.ranMs(),
+                        shardsWith(target.checkpoints()::get),
+                        otherFallbacks(),
+                        mostOwners);
+    }
+
+    /** Leaves out one that is the same as the committed checkpoints, and so would be lost with them. */
+    private List<Fallback> otherFallbacks() {
+        return fallbacks.stream()
+                .filter(kept -> kept.ranMs() != ranMs || !kept.checkpoints().equals(checkpoints()))
+                .toList();
+    }
+
+    private List<List<Layer>> checkpoints() {
+        return shards.stream().map(ShardRecord::checkpoint).toList();
+    }
+
+    private List<ShardRecord> shardsWith(IntFunction<List<Layer>> checkpointOf) {
+        return IntStream.range(0, shards.size())
+                .mapToObj(shard -> new ShardRecord(shards.get(shard).owner(), checkpointOf.apply(shard)))
+                .toList();
+    }
+
+    private ExecutionState with(List<ShardRecord> nextShards, List<Fallback> nextFallbacks) {
+        return new ExecutionState(
+                epoch,
+                committed,
+                slackWords,
+                ended,
+                recoveries,
+                rollbacks,
+                ranMs,
+                nextShards,
+                nextFallbacks,
+                mostOwners);
     }
 }

@@ -8,6 +8,7 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
@@ -38,13 +39,33 @@ public sealed interface RunCommand {
      * Commits a checkpoint of every shard, in shard order.
      *
      * @param ranMs how long the shards ran for it
+     * @param moves made along with it. Shards that took no checkpoint, since their nodes were lost, keep their last and must be among these.
      */
     @Tag(2)
     record Commit(
             @Tag(1) int epoch,
             @Tag(2) List<NewLayers> layers,
             @Tag(3) Verdict verdict,
-            @Tag(4) long ranMs) implements RunCommand {}
+            @Tag(4) long ranMs,
+            @Tag(5) List<Move> moves)
+            implements RunCommand {
+        public Commit(int epoch, List<NewLayers> layers, Verdict verdict, long ranMs) {
+            this(epoch, layers, verdict, ranMs, List.of());
+        }
+    }
+
+    /** Sets the committed checkpoints aside as a {@link Fallback}, in place of any that is not yet secured. */
+    @Tag(20)
+    record BeginFallback() implements RunCommand {}
+
+    /**
+     * Says that the servers have a {@link Fallback}, which then takes the place of the one before it.
+     *
+     * @param holders the further disks that have its layers, by hash
+     */
+    @Tag(21)
+    record SecureFallback(@Tag(1) int committed, @Tag(2) SortedMap<String, List<Integer>> holders)
+            implements RunCommand {}
 
     /** Saves results, unless the shard has since been taken from the copy that published them. */
     @Tag(7)
@@ -90,7 +111,7 @@ public sealed interface RunCommand {
         PLACEMENT,
         @Tag(2)
         LOST_NODE,
-        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard starts from the beginning. */
+        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard goes back to a {@link Fallback}, or to the beginning. */
         @Tag(3)
         LOST_CHECKPOINT
     }

@@ -146,6 +146,8 @@ public record RunState(
     private RunState after(RunCommand command) {
         return switch (command) {
             case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
+            case RunCommand.BeginFallback _ -> with(course.beginFallback(), results);
+            case RunCommand.SecureFallback secure -> with(course.secureFallback(secure), results);
             case RunCommand.Commit commit -> with(course.commit(commit), results);
             case RunCommand.Save save -> save(save);
             case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");

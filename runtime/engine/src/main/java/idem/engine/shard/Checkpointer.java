@@ -71,8 +71,9 @@ final class Checkpointer {
 
     /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
     void endEpoch(int committed) {
+        boolean partial = checkpoints.isPartial();
         if (checkpoints.close(committed)) {
-            shardImage.commit(committed);
+            shardImage.commit(committed, partial);
             parts.meter.commit();
             interims.committed(slices.enteredNs());
         }

@@ -19,7 +19,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
+/**
+ * Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned.
+ *
+ * <p>If nodes are excluded from the epoch, their shards stay at older checkpoints and pin nothing. This one must then hold all that
+ * it has sent them since, and every value that they may ask for. If it is stored already, further layers make up for that.
+ */
 final class Checkpoints {
     /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
     private static final int LEAST_LAYER_EPOCHS = 128;
@@ -42,8 +47,13 @@ final class Checkpoints {
     /** That of the checkpoint under way, or 0. */
     private int openEpoch;
 
+    private List<Integer> excluded = List.of();
+    /** Whether values that nobody pinned were left out, after which no node can be excluded. */
+    private boolean reliesOnPins;
+
     private @Nullable Taken unsealed;
     private List<CompletableFuture<Layer>> storing = List.of();
+    private boolean isStoring;
     private @Nullable Stored stored;
 
     /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
@@ -58,12 +68,17 @@ final class Checkpoints {
             NewLayers added,
             ImageChain chain,
             DeferredValues deferred,
+            List<Integer> excluded,
             TerminationCounts census,
             Report.Usage usage) {
+        Stored excluding(List<Integer> nodes) {
+            return new Stored(epoch, added, chain, deferred, nodes, census, usage);
+        }
+
         Stored plus(List<Layer> more) {
             List<Layer> layers =
                     Stream.concat(added.layers().stream(), more.stream()).toList();
-            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, usage);
+            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, excluded, census, usage);
         }
     }
 
@@ -144,7 +159,7 @@ final class Checkpoints {
         TerminationCounts census =
                 taken.census().plus(links.hasAllArrived() ? TerminationCounts.NOTHING : TerminationCounts.IN_FLIGHT);
         var none = new NewLayers(List.of(), image.kept());
-        var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), census, taken.usage());
+        var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), excluded, census, taken.usage());
         unsealed = null;
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
         List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
@@ -152,7 +167,43 @@ final class Checkpoints {
         for (int i = 0; i < puts.size(); i++) {
             countUntilStored(epoch, ifLarge(contents.get(i).length), puts.get(i));
         }
-        store(sealed, puts);
+        store(
+                sealed,
+                excluded.isEmpty()
+                        ? puts
+                        : Stream.concat(puts.stream(), putDeferred(sealed).stream())
+                                .toList());
+    }
+
+    /** Hears that the open epoch is to commit without the shards of some nodes. A repeat does nothing. */
+    void exclude(List<Integer> nodes) {
+        excluded = Stream.concat(excluded.stream(), nodes.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        links.setExcluded(excluded);
+        resealIfNeeded();
+    }
+
+    /** Says whether the open epoch may commit without some shards' pins. */
+    boolean isPartial() {
+        return !excluded.isEmpty();
+    }
+
+    /** A restore sends only the batches of the last layer that has any, so a new one takes the place of those that were sealed. */
+    private void resealIfNeeded() {
+        Stored last = stored;
+        if (last == null || isStoring || reliesOnPins || last.excluded().equals(excluded)) {
+            return;
+        }
+        List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last));
+        List<Links.InFlight> batches = links.seal();
+        if (batches.stream().anyMatch(link -> excluded.contains(links.nodeOf(link.receiver())))) {
+            byte[] layer = LayerBlob.ofBatches(batches);
+            driver.wrote(0, layer.length, 0);
+            puts.add(world.bundler().storeLate(last.epoch(), layer));
+        }
+        store(last.excluding(excluded), puts);
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -169,23 +220,28 @@ final class Checkpoints {
     /** Completes a checkpoint that has waited for its epoch's pins. A repeat does nothing. */
     void storeDeferred(int epoch, Predicate<FutureName> pinned) {
         Stored first = stored;
-        if (first == null || first.epoch() != epoch || first.deferred().isEmpty()) {
+        if (first == null || first.epoch() != epoch || first.deferred().isEmpty() || isPartial()) {
             return;
         }
         stored = null;
         first.deferred().retain(pinned);
-        List<CompletableFuture<Layer>> puts = List.of();
-        if (!first.deferred().isEmpty()) {
-            byte[] layer = first.deferred().takeLayer();
-            driver.wrote(layer.length, 0, 0);
-            puts = List.of(world.bundler().storeLate(epoch, layer));
+        reliesOnPins = true;
+        store(first, putDeferred(first));
+    }
+
+    private List<CompletableFuture<Layer>> putDeferred(Stored checkpoint) {
+        if (checkpoint.deferred().isEmpty()) {
+            return List.of();
         }
-        store(first, puts);
+        byte[] layer = checkpoint.deferred().takeLayer();
+        driver.wrote(layer.length, 0, 0);
+        return List.of(world.bundler().storeLate(checkpoint.epoch(), layer));
     }
 
     /** Adds some layers to a checkpoint once they are stored, and reports it. */
     private void store(Stored before, List<CompletableFuture<Layer>> puts) {
         storing = puts;
+        isStoring = true;
         var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
                     if (openEpoch != before.epoch()) {
@@ -202,14 +258,17 @@ final class Checkpoints {
                     Stored now = before.plus(
                             puts.stream().map(CompletableFuture::join).toList());
                     stored = now;
+                    isStoring = false;
                     driver.checkpointed(
                             now.epoch(),
                             new Report.Checkpoint(
                                     shard,
                                     onTop(now.added().layers(), now.added().kept()),
                                     !now.deferred().isEmpty(),
+                                    now.excluded(),
                                     now.census(),
                                     now.usage()));
+                    resealIfNeeded();
                 }));
     }
 
@@ -235,6 +294,9 @@ final class Checkpoints {
         Stored last = stored;
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
+        excluded = List.of();
+        links.setExcluded(excluded);
+        reliesOnPins = false;
         unstoredBytes = 0;
         unsealed = null;
         storing = List.of();

@@ -125,6 +125,12 @@ public final class Shard {
         checkpointer.checkpoints.storeDeferred(epoch, name -> parts.subscriptions.isPinned(name, epoch));
     }
 
+    public void exclude(Direction.Exclude lost) {
+        if (lost.epoch() == standing.epoch()) {
+            checkpointer.checkpoints.exclude(lost.nodes());
+        }
+    }
+
     public void pursue(DeadlockProbe inquiry) {
         parts.stalls.pursue(inquiry);
     }

@@ -52,8 +52,11 @@ final class ShardImage {
         return in;
     }
 
-    void commit(int epoch) {
-        participants.reversed().forEach(participant -> participant.commit(epoch));
+    /** A {@code partial} commit lacks some shards' pins, so no future is forgotten on its strength. */
+    void commit(int epoch, boolean partial) {
+        participants.reversed().stream()
+                .filter(participant -> !(partial && participant instanceof FuturesPart))
+                .forEach(participant -> participant.commit(epoch));
     }
 
     /** The objects, with their queues and their tasks. */

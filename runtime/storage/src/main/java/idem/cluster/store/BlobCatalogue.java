@@ -14,10 +14,16 @@ public interface BlobCatalogue {
      * @param blobs every blob that must be kept, once, with its current holders: results and outcomes first, then the plans
      *     and packs of running runs
      * @param layers the blobs of the running runs' committed checkpoints, each once
+     * @param fallbackLayers the hashes of those that the servers must have
      * @param runningRuns the runs whose checkpoints must be kept
      * @param disposal which of the other durable blobs may be deleted
      */
-    record Wanted(List<BlobRef> blobs, List<BlobRef> layers, Set<Long> runningRuns, Disposal disposal) {}
+    record Wanted(
+            List<BlobRef> blobs,
+            List<BlobRef> layers,
+            Set<String> fallbackLayers,
+            Set<Long> runningRuns,
+            Disposal disposal) {}
 
     /**
      * Exceptions to the rule that a blob goes once it has been an orphan for long.

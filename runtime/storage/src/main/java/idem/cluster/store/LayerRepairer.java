@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * Copies a committed checkpoint's layer again as soon as it has lost a holder. Its shard writes it anew for the next commit, but
- * while machines keep going there may be no next commit. Only the repairer's loop may call it.
+ * while machines keep going there may be no next commit. It also brings the layers of fallbacks to the servers. Only the repairer's loop may call it.
  *
  * <p>The new copy goes on the durable shelf, where no commit deletes it, and is collected from here once no checkpoint needs it.
  * The ledger does not hear of it: a new leader finds it in a survey.
@@ -34,6 +34,7 @@ final class LayerRepairer {
     private final Map<String, Set<Integer>> failures = new HashMap<>();
 
     private final Set<String> copying = new HashSet<>();
+    private Set<String> fallbackLayers = Set.of();
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
     LayerRepairer(Disks disks, BlobCatalogue catalogue, Operation<?> life) {
@@ -45,18 +46,24 @@ final class LayerRepairer {
     /**
      * Takes the surveys, and what the catalogue said after them.
      *
+     * @param ofFallbacks the hashes of the layers that the servers must have
      * @param durable the hashes of the durable blobs that must be kept
      */
-    void review(List<DiskLister.Survey> surveyed, Map<String, BlobRef> layers, Set<String> durable) {
+    void review(
+            List<DiskLister.Survey> surveyed,
+            Map<String, BlobRef> layers,
+            Set<String> ofFallbacks,
+            Set<String> durable) {
+        fallbackLayers = ofFallbacks;
         surveyed.forEach(survey -> review(survey, layers.keySet(), durable));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
         failures.keySet().retainAll(layers.keySet());
         catalogue.layerCopies(copies.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
-        CopyRule target = disks.policy().repairedCheckpoint();
+
         unreviewed = layers.values().stream()
-                .filter(layer -> target.wantsMoreThan(liveHolders(layer)))
+                .filter(layer -> targetOf(layer).wantsMoreThan(liveHolders(layer)))
                 .sorted(Comparator.comparingInt(layer -> liveHolders(layer).size()))
                 .iterator();
         copyMore();
@@ -87,7 +94,7 @@ final class LayerRepairer {
                 List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
                         .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
                         .toList();
-                disks.policy().repairedCheckpoint().additions(live, candidates).stream()
+                targetOf(layer).additions(live, candidates).stream()
                         .findFirst()
                         .ifPresent(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
             }
@@ -101,6 +108,12 @@ final class LayerRepairer {
             add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
             copyMore();
         });
+    }
+
+    private CopyRule targetOf(BlobRef layer) {
+        return fallbackLayers.contains(layer.sha256())
+                ? disks.policy().repairedFallback()
+                : disks.policy().repairedCheckpoint();
     }
 
     private List<Integer> liveHolders(BlobRef layer) {

@@ -157,7 +157,7 @@ public final class Repairer implements AutoCloseable {
                 .toList()
                 .iterator();
         repairMore();
-        layerRepairer.review(surveyed, layers, blobs.keySet());
+        layerRepairer.review(surveyed, layers, wanted.fallbackLayers(), blobs.keySet());
     }
 
     private void repairMore() {

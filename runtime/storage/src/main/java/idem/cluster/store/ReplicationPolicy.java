@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -56,6 +55,8 @@ public final class ReplicationPolicy {
     private final CopyRule undrainedCheckpoint;
     private final CopyRule drainedCheckpoint;
     private final CopyRule repairedCheckpoint;
+    private final CopyRule securedFallback;
+    private final CopyRule repairedFallback;
     private final boolean thin;
     private final int mostCopies;
 
@@ -110,6 +111,12 @@ public final class ReplicationPolicy {
         Goal stayingLayers = ofLive(Site::stays, 2, STAYING_LACK);
         drainedCheckpoint = rule(stayingLayers);
         repairedCheckpoint = rule(layerZones, stayingLayers, anyLayers);
+
+        Goal serverZones = inZones(stayingServer, 2);
+        Goal serverLayers = ofLive(stayingServer, 2, STAYING_LACK);
+        Goal anyServer = goal(Site::server, 1, ANY_LACK);
+        securedFallback = rule(serverZones, serverLayers, anyServer);
+        repairedFallback = rule(serverZones, serverLayers, anyServer, stayingLayers, anyLayers);
     }
 
     /**
@@ -128,6 +135,16 @@ public final class ReplicationPolicy {
     /** Returns what must hold a checkpoint's layer before a draining node that holds it may stop. */
     public CopyRule checkpointAfterDrains() {
         return drainedCheckpoint;
+    }
+
+    /** Says whether every holder of a checkpoint may well go at once, as workers and zones do, so that runs need fallbacks. */
+    public boolean needsFallbacks() {
+        return zones > 1 || !sites.values().stream().allMatch(Site::server);
+    }
+
+    /** Returns what must hold a fallback's layer, for it to outlive every worker and any one server or zone. */
+    public CopyRule securedFallback() {
+        return securedFallback;
     }
 
     /** Says whether some holders are all the copies that a durable blob should have, and all live. Any other is then surplus. */
@@ -161,10 +178,12 @@ public final class ReplicationPolicy {
                 .filter(site -> site.server() && site.live() && site.stays())
                 .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.machine()))
                 .toList();
-        long fewest = spares.stream()
-                .mapToLong(site -> seatsBeside(site.disk().id(), serving))
-                .min()
-                .orElse(0);
+        long fewest = bearsOneSeatPerZone(serving, site -> site.live() && site.stays())
+                ? 0
+                : spares.stream()
+                        .mapToLong(site -> seatsBeside(site.disk().id(), serving))
+                        .min()
+                        .orElse(0);
         return spares.stream().map(Site::disk).filter(disk -> seatsBeside(disk.id(), serving) == fewest);
     }
 
@@ -175,10 +194,11 @@ public final class ReplicationPolicy {
                         .anyMatch(spare -> seatsBeside(spare.id(), serving) + 1 < seatsBeside(disk, serving));
     }
 
-    /** Says whether a seat's machine has one of the others, in a group that could do better than to be all on one. */
+    /** Says whether a seat's machine has one of the others, in a group that could do better than to be all on one, or its zone has one too many. */
     public boolean isSurplusSeat(int disk, Collection<Integer> others) {
         Set<String> taken = machinesOf(others);
-        return taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk)));
+        return (taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk))))
+                || (bearsOneSeatPerZone(others, _ -> true) && seatsBeside(disk, others) > 0);
     }
 
     /** Returns what must have synced a blob before its put completes. */
@@ -194,6 +214,10 @@ public final class ReplicationPolicy {
     /** Returns the copies that repair keeps of a committed checkpoint's layer. */
     CopyRule repairedCheckpoint() {
         return repairedCheckpoint;
+    }
+
+    CopyRule repairedFallback() {
+        return repairedFallback;
     }
 
     /** Picks the holders to keep. The latest come first, so a disk that was away, and may be again, gives way to its stand-in. */
@@ -251,13 +275,34 @@ public final class ReplicationPolicy {
                 .anyMatch(zone -> 3 * Collections.frequency(ofNodes, zone) > 2 * ofNodes.size());
     }
 
-    /** Counts the seats that are in a disk's zone. */
-    private long seatsBeside(int disk, Collection<Integer> seats) {
-        return seats.stream().filter(seat -> zoneOf(seat).equals(zoneOf(disk))).count();
+    /**
+     * Says whether a group should keep to one seat in each zone. Three seats in three zones outlive any zone. So do five, with
+     * two in a zone at most, but the {@code counted} servers may not allow that.
+     */
+    private boolean bearsOneSeatPerZone(Collection<Integer> seats, Predicate<Site> counted) {
+        return zonesOf(seats).distinct().count() >= 3
+                && sites.values().stream()
+                                .filter(counted.and(Site::server))
+                                .collect(Collectors.groupingBy(
+                                        Site::zone, Collectors.mapping(domainOf, Collectors.toSet())))
+                                .values()
+                                .stream()
+                                .mapToInt(domains -> Math.min(2, domains.size()))
+                                .sum()
+                        < 5;
     }
 
-    private Optional<String> zoneOf(int disk) {
-        return Optional.ofNullable(sites.get(disk)).map(Site::zone);
+    /** Counts the seats that stay in a disk's zone. */
+    private long seatsBeside(int disk, Collection<Integer> seats) {
+        Site site = sites.get(disk);
+        return site == null ? 0 : zonesOf(seats).filter(site.zone()::equals).count();
+    }
+
+    private Stream<String> zonesOf(Collection<Integer> seats) {
+        return seats.stream()
+                .flatMap(seat -> Stream.ofNullable(sites.get(seat)))
+                .filter(Site::stays)
+                .map(Site::zone);
     }
 
     private int count(Predicate<Site> kind, Function<Site, String> domain) {

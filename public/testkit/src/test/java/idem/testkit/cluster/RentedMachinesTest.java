@@ -1,0 +1,154 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeRecord;
+import idem.engine.run.ExecutionState;
+import idem.engine.run.Fallback;
+import idem.engine.run.RunCommand;
+import idem.testkit.simulation.Conditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Workers, zones and notice, each in a scene of its own. */
+@Execution(ExecutionMode.CONCURRENT)
+class RentedMachinesTest {
+    private static final Fleet FLEET = new Fleet(5, 3);
+
+    @Test
+    void aRunThatLosesEveryWorkerAndAZoneGoesOnFromItsFallback() {
+        var scene = new Scene(Periods.on(4, 2500), Conditions.standard(14), FLEET, 1);
+        World world = scene.world;
+        scene.await("a fallback", 90, () -> course(world).fallbacks().stream().anyMatch(Fallback::secured));
+        long fallbackMs = course(world).fallbacks().getFirst().ranMs();
+        scene.await("later commits", 30, () -> course(world).ranMs() > fallbackMs + 3000);
+        List<Long> rolledBackToMs = new ArrayList<>();
+        world.history.observe(entry -> {
+            if (entry.change instanceof Entry.Advance(long _, RunCommand.Reassign reassign)
+                    && reassign.cause() == RunCommand.Cause.LOST_CHECKPOINT) {
+                rolledBackToMs.add(course(world).ranMs());
+            }
+        });
+        assertThat(world.history.ledger().durableBlobs())
+                .noneMatch(blob -> world.workers().stream().anyMatch(worker -> worker.disk.hasDurable(blob.sha256())));
+        String zone = world.leader().zone;
+
+        world.servers.stream()
+                .filter(server -> server.worker || server.zone.equals(zone))
+                .toList()
+                .forEach(world::destroy);
+
+        scene.await("the rollback", 60, () -> !rolledBackToMs.isEmpty());
+        world.rent(false, zone);
+        world.rent(false, zone);
+        scene.finish();
+        assertThat(rolledBackToMs).containsExactly(fallbackMs);
+    }
+
+    @Test
+    void workersAndTheLeaderThatAreGivenNoticeCostNoRecovery() {
+        var scene = new Scene(Pipeline.on(12, 600), Conditions.standard(14), new Fleet(6, 0), 1);
+        World world = scene.world;
+        scene.pass(4);
+        List<Server> leaving = Stream.concat(world.workers().stream(), Stream.of(world.leader()))
+                .toList();
+
+        leaving.forEach(server -> {
+            var _ = world.giveNotice(server, Duration.ofSeconds(30));
+        });
+
+        scene.await("their leaving", 15, () -> Collections.disjoint(leaving, world.servers));
+        assertThat(scene.voters()).hasSize(5).doesNotContainAnyElementsOf(leaving);
+        assertThat(scene.simulation.client.stopped()).isEmpty();
+        scene.finish();
+        assertThat(course(world).recoveries()).isZero();
+        assertThat(world.history.ledger().roster().members())
+                .as("the servers alone")
+                .isEqualTo(6);
+    }
+
+    @Test
+    void nodesThatAreAllGivenNoticeStopSoonAndTakeWorkWhenTheyAreBack() {
+        var scene = new Scene(Periods.on(4, 200), Conditions.standard(7), FLEET, 1);
+        World world = scene.world;
+        List<Server> all = List.copyOf(world.servers);
+
+        all.forEach(server -> {
+            var _ = world.giveNotice(server, Duration.ofSeconds(30));
+        });
+
+        scene.await("their leaving", 7, world.servers::isEmpty);
+        world.servers.addAll(all);
+        all.forEach(world::boot);
+        scene.finish();
+        assertThat(world.history.ledger().roster().disks()).allMatch(NodeRecord::stays);
+    }
+
+    @Test
+    void aWorkerThatWasForgottenJoinsAgain() {
+        var scene = new Scene(Periods.on(2, 20), Conditions.standard(6), FLEET, 1);
+        World world = scene.world;
+
+        world.partition(world.workers(), Scene.seconds(50));
+
+        scene.await(
+                "its being forgotten", 45, () -> world.history.ledger().roster().members() == 5);
+        scene.await("its return", 40, () -> world.history.ledger().roster().members() == 6);
+        scene.finish();
+    }
+
+    @Test
+    void aServerIsForgottenAfterAnHour() {
+        var scene = new Scene(Periods.on(2, 5), 3, 1);
+        World world = scene.world;
+        scene.finish();
+
+        world.destroy(scene.followers().getFirst());
+
+        assertThat(scene.await(
+                        "its being forgotten",
+                        3700,
+                        () -> world.history.ledger().roster().members() == 2))
+                .isGreaterThan(3600);
+    }
+
+    @Test
+    void seatsSpreadToZonesThatAreAddedLater() {
+        var scene = new Scene(Periods.on(2, 20), Conditions.standard(5), new Fleet(5, 1), 1);
+        World world = scene.world;
+        List<Server> first = List.copyOf(world.servers);
+
+        Stream.of("b", "b", "c", "c").forEach(zone -> world.rent(false, zone));
+
+        scene.finish();
+        assertThat(scene.voters().stream()
+                        .collect(Collectors.groupingBy(voter -> voter.zone, Collectors.counting()))
+                        .values())
+                .containsExactlyInAnyOrder(1L, 2L, 2L);
+        first.forEach(world::destroy);
+        assertThat(world.history.ledger().durableBlobs())
+                .isNotEmpty()
+                .allMatch(blob -> world.copiesOf(blob.sha256()) > 0);
+    }
+
+    @Test
+    void fourServersInThreeZonesKeepOneSeatInEach() {
+        var scene = new Scene(Periods.on(2, 20), Conditions.standard(4), new Fleet(4, 3), 1);
+
+        scene.finish();
+
+        assertThat(scene.voters()).extracting(voter -> voter.zone).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    private static ExecutionState course(World world) {
+        return world.history.run().orElseThrow().course();
+    }
+}
