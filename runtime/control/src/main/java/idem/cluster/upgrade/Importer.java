@@ -14,16 +14,19 @@ import java.util.stream.Stream;
 
 /**
  * Converts a data folder of format 0, 1, 2 or 3 to format 4. Each node does that by itself, whenever it first starts, and
- * leaves its blobs as they are.
+ * leaves its blobs as they are. Format 5 only adds fields and kinds to format 4, so between those only the marks change.
  *
  * <ol>
  *   <li>{@link #read} converts all the records in memory, and changes nothing.
  *   <li>{@link #prepare} writes them to {@code importing-4/}. The old build can still use the folder.
- *   <li>The caller marks the folder as of format 4. An import that is cut off is redone before this point, and finished after it.
+ *   <li>The caller marks the folder as of the current format. An import that is cut off is redone before this point, and finished after it.
  *   <li>{@link #finish} moves the old files to {@code before-format-4/}, and the new ones into their places.
  * </ol>
  */
 public final class Importer {
+    /** The first format whose records have numbered fields. From it on, they are read as they are. */
+    public static final int TAGGED = 4;
+
     /** Where the files that were replaced are kept. Nothing reads them. */
     public static final String REPLACED = "before-format-4";
 
@@ -94,7 +97,13 @@ public final class Importer {
         }
     }
 
-    /** Says whether a folder that is marked as of format 4 still needs {@link #finish}. */
+    /** Begins an import that replaces no record, so that one which is cut off between its marks is known to be unfinished. */
+    public static void prepareOnlyMarks(Path root) throws IOException {
+        Files.createDirectories(root.resolve(PREPARED));
+        SealedFile.sync(root);
+    }
+
+    /** Says whether a folder that is marked as of format 4 or later still needs {@link #finish}. */
     public static boolean isUnfinished(Path root) {
         return !Files.notExists(root.resolve(PREPARED));
     }

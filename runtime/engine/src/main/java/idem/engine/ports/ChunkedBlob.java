@@ -18,7 +18,7 @@ public record ChunkedBlob(@Tag(1) String sha256, @Tag(2) List<Chunk> chunks) {
     /** The size at which writers cut. A few dozen such chunks fit in a small heap, and a terabyte has 131,072. */
     public static final int CHUNK_BYTES = 8 << 20;
 
-    /** @param end the position that follows its last byte */
+    /** One chunk, whose {@code end} is the position that follows its last byte. */
     public record Chunk(@Tag(1) String sha256, @Tag(2) long end) {}
 
     /** Names the bytes of some blobs, one after another, whose hash together is {@code sha256}. */

@@ -89,6 +89,15 @@ final class DataFolder implements AutoCloseable {
         return MirroredFile.exists(root.resolve("identity")) || OfflineVoterReader.existsIn(controlIn(root));
     }
 
+    /** Fails if a folder whose records this build reads is known to be another cluster's. */
+    static void requireCluster(Path root, int cluster) throws IOException {
+        Optional<Identity> found =
+                MirroredFile.readUnlessLost(root.resolve("identity")).map(IDENTITIES::decode);
+        if (found.isPresent() && found.get().cluster() != cluster) {
+            throw ofAnotherCluster(root);
+        }
+    }
+
     static IOException ofAnotherCluster(Path root) {
         return new BadSetupException(root + " belongs to another cluster; choose another folder, or delete this one");
     }

@@ -28,7 +28,7 @@ public record DiskReader(Path root) {
 
     public DiskContents contents() throws IOException {
         FolderFormat.require(root);
-        if (FolderFormat.of(root) < FolderFormat.CURRENT) {
+        if (FolderFormat.of(root) < Importer.TAGGED) {
             return contentsOfOldFolder();
         }
         if (Importer.isUnfinished(root)) {

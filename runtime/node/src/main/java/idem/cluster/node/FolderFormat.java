@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FolderFormat {
     /** Goes up with the first change after a release to what a folder stores. The {@link Importer} must then know the one before. */
-    static final int CURRENT = 4;
+    static final int CURRENT = 5;
 
     /** Of a folder from before formats had numbers. */
     static final int UNNUMBERED = 0;
@@ -44,9 +44,9 @@ public final class FolderFormat {
                     + ", and this one knows formats up to " + CURRENT
                     + "; nothing in it was changed, so use the later build");
         }
-        if (format == CURRENT && !oldMarksIn(root).isEmpty() && !Importer.isUnfinished(root)) {
+        if (format >= Importer.TAGGED && !marksBelow(format, root).isEmpty() && !Importer.isUnfinished(root)) {
             throw new BadSetupException(
-                    root + " has files of format " + CURRENT + " and of an earlier one, as when a backup is"
+                    root + " has files of format " + format + " and of an earlier one, as when a backup is"
                             + " copied over a newer folder; nothing in it was changed, so restore the backup into an empty folder");
         }
     }
@@ -58,7 +58,7 @@ public final class FolderFormat {
      */
     static void upgrade(Path root, int cluster) throws IOException {
         int format = of(root);
-        if (format < CURRENT) {
+        if (format < Importer.TAGGED) {
             Importer old = Importer.read(root);
             if (old.cluster().orElse(cluster) != cluster) {
                 throw DataFolder.ofAnotherCluster(root);
@@ -71,12 +71,15 @@ public final class FolderFormat {
             }
             old.damaged().forEach(file -> LOG.warn("{} is damaged; what is left of it is imported", file));
             old.prepare();
+        } else if (format < CURRENT) {
+            DataFolder.requireCluster(root, cluster);
+            Importer.prepareOnlyMarks(root);
         }
         if (Importer.isUnfinished(root)) {
             mark(root);
-            Importer.finish(root, oldMarksIn(root));
+            Importer.finish(root, marksBelow(CURRENT, root));
             LOG.info(
-                    "{} has been imported into format {}; the old records in {} may be deleted",
+                    "{} has been imported into format {}; any old records in {} may be deleted",
                     root,
                     CURRENT,
                     root.resolve(Importer.REPLACED));
@@ -130,8 +133,8 @@ public final class FolderFormat {
         }
     }
 
-    private static List<Path> oldMarksIn(Path root) {
-        return IntStream.range(UNNUMBERED + 1, CURRENT)
+    private static List<Path> marksBelow(int limit, Path root) {
+        return IntStream.range(UNNUMBERED + 1, limit)
                 .boxed()
                 .flatMap(format -> marksIn(root, format).stream())
                 .filter(Files::exists)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.upgrade.Importer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderFormatTest {
     private static final ClusterConfig CONFIG = ClusterConfig.onLoopback(List.of(new Address("127.0.0.1", 7700)));
@@ -20,9 +23,31 @@ class FolderFormatTest {
     @TempDir
     Path root;
 
+    @ParameterizedTest
+    @ValueSource(strings = {"4 4.mirror", "4 4.mirror 5", "4.mirror 5 5.mirror"})
+    void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
+        folderMarked(marks);
+        Importer.prepareOnlyMarks(root);
+
+        new DataFolder(root, CONFIG).close();
+
+        assertThat(marks()).containsExactly("format-5", "format-5.mirror");
+        assertThat(Importer.isUnfinished(root)).isFalse();
+    }
+
     @Test
-    void aFolderOverWhichAnOlderBackupWasCopiedIsRefused() throws IOException {
-        folderMarked("3 3.mirror 4 4.mirror");
+    void anotherClustersFolderKeepsItsMarks() throws IOException {
+        folderMarked("4 4.mirror");
+
+        assertThatThrownBy(() -> new DataFolder(root, ClusterConfig.onLoopback(CONFIG.founders())).close())
+                .hasMessageContaining("another cluster");
+        assertThat(marks()).containsExactly("format-4", "format-4.mirror");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"3 3.mirror 4 4.mirror", "3 3.mirror 5 5.mirror", "4 4.mirror 5 5.mirror"})
+    void aFolderOverWhichAnOlderBackupWasCopiedIsRefused(String marks) throws IOException {
+        folderMarked(marks);
 
         assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("into an empty folder");
     }
@@ -37,10 +62,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("4 4.mirror 5");
+        folderMarked("5 5.mirror 6");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 5");
-        assertThat(marks()).containsExactly("format-4", "format-4.mirror", "format-5");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 6");
+        assertThat(marks()).containsExactly("format-5", "format-5.mirror", "format-6");
     }
 
     @Test
