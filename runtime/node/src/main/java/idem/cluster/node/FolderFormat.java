@@ -71,7 +71,7 @@ public final class FolderFormat {
             }
             old.damaged().forEach(file -> LOG.warn("{} is damaged; what is left of it is imported", file));
             old.prepare();
-        } else if (format < CURRENT) {
+        } else if (format < CURRENT && !Importer.isUnfinished(root)) {
             DataFolder.requireCluster(root, cluster);
             Importer.prepareOnlyMarks(root);
         }
