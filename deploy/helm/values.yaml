@@ -1,0 +1,35 @@
+# The image that you built from deploy/Containerfile. Nodes must have the same build, so never move its tag.
+image: ""
+imagePullSecrets: []
+
+# The Secret that holds the folder which `idem cluster init` wrote.
+credentials: idem-cluster
+
+# Set this only for the very first install, and unset it once `idem status` answers. While it is set, servers take an empty
+# volume for a new cluster, and not for a lost disk. Changing it restarts nothing.
+found: false
+
+# Values of the label topology.kubernetes.io/zone. Each gets servers and workers of its own. With none, pods go anywhere.
+zones: []
+
+# How long a pod that is told to stop may take to hand its work over.
+graceSeconds: 25
+
+servers:
+  # In each zone, if there are zones. Drain a server before you lower this.
+  replicas: 3
+  cores: 4
+  memory: 8Gi
+  storage: 100Gi
+  storageClassName: ""
+  nodeSelector: {}
+  tolerations: []
+
+workers:
+  # In each zone, if there are zones. It may be 0. Set it to null to leave it to an autoscaler.
+  replicas: 0
+  cores: 8
+  memory: 16Gi
+  storage: 100Gi
+  nodeSelector: {}
+  tolerations: []
