@@ -6,6 +6,8 @@ import idem.cli.dashboard.Response;
 import idem.cli.dashboard.Timeline;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
+import idem.cli.report.NodeNames;
+import idem.cli.report.ResultsOverTime;
 import idem.cli.report.ResultsReport;
 import idem.cli.report.RunReport;
 import idem.cli.report.StatusReport;
@@ -16,13 +18,16 @@ import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -30,13 +35,15 @@ import java.util.regex.Pattern;
 
 /** What the dashboard serves at each path. The page is given the same JSON that {@code idem status} prints. */
 final class DashboardRoutes implements Function<String, Response> {
-    private static final Pattern OF_A_RUN = Pattern.compile("/runs/([\\w-]{1,36})(?:/results/(.+))?");
+    private static final Pattern OF_A_RUN = Pattern.compile("/runs/([\\w-]{1,36})(?:/results/(.+)|(/log))?");
     private static final int NEWEST_RESULTS = 200;
+    private static final int MOST_LOGS_FOLLOWED = 8;
 
     private final ClusterClient client;
     private final Lookout lookout;
     private final Path clusterFolder;
     private final Map<String, Json> endings = new ConcurrentHashMap<>();
+    private final SequencedMap<String, LogTail> logs = new LinkedHashMap<>();
 
     DashboardRoutes(ClusterClient client, Lookout lookout, Path clusterFolder) {
         client.leaveDoubtsToCaller();
@@ -51,7 +58,8 @@ final class DashboardRoutes implements Function<String, Response> {
             case "/" -> Response.asset("index.html", "text/html");
             case "/page.css" -> Response.asset("page.css", "text/css");
             case "/icon.svg" -> Response.asset("icon.svg", "image/svg+xml");
-            case "/page.js", "/charts.js", "/elements.js" -> Response.asset(path.substring(1), "text/javascript");
+            case "/page.js", "/charts.js", "/elements.js", "/log.js", "/runs.js", "/server.js" ->
+                Response.asset(path.substring(1), "text/javascript");
             case "/metrics" -> metrics(lookout.sight());
             case "/status" -> json(status(lookout.sight()));
             default -> ofARun(path);
@@ -71,6 +79,9 @@ final class DashboardRoutes implements Function<String, Response> {
         if (misleading.isPresent() || run == null) {
             return misleading.map(Response::doubtful).orElseGet(() -> Response.notFound("run " + parts.group(1)));
         }
+        if (parts.group(3) != null) {
+            return json(logOf(run).read(cluster.live(), run.phase() != Phase.RUNNING));
+        }
         Optional<String> lacking = cluster.doubtAboutResults(run);
         if (parts.group(2) != null) {
             return download(run, parts.group(2))
@@ -78,12 +89,21 @@ final class DashboardRoutes implements Function<String, Response> {
                     .orElseGet(() -> Response.notFound("such result"));
         }
         Optional<String> namesake = RunOption.naming(Long.toString(run.id())).doubt(submitted, cluster);
-        Response details =
-                json(details(run).put("number_in_doubt", namesake.isPresent()).put("error", lacking.orElse("")));
+        Response details = json(details(run, cluster)
+                .put("number_in_doubt", namesake.isPresent())
+                .put("error", lacking.orElse("")));
         return lacking.isPresent() ? details.inDoubt() : details;
     }
 
-    private Json details(RunStatus run) {
+    private synchronized LogTail logOf(RunStatus run) {
+        LogTail log = logs.computeIfAbsent(run.identity(), identity -> new LogTail(client.logOf(identity, "")));
+        if (logs.size() > MOST_LOGS_FOLLOWED) {
+            logs.pollFirstEntry();
+        }
+        return log;
+    }
+
+    private Json details(RunStatus run, ClusterStatus cluster) {
         List<SavedResult> newest =
                 resultsOf(run, client.watch(run.id(), Math.max(0, run.results() - NEWEST_RESULTS), Duration.ZERO));
         Json ending = endings.computeIfAbsent(
@@ -108,6 +128,9 @@ final class DashboardRoutes implements Function<String, Response> {
                                                         ? ResultsReport.UNCONFIRMED
                                                         : "saved"))
                                 .toList())
+                .put(
+                        "saving",
+                        new ResultsOverTime(run.results(), client.trace(run.id()), new NodeNames(cluster)).json())
                 .put("ending", ending);
     }
 

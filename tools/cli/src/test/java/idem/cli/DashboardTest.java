@@ -4,7 +4,6 @@ import static idem.cli.JammedCluster.eventually;
 import static idem.cli.JammedCluster.lineOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.example.jam.Jam;
 import idem.cli.dashboard.Lookout;
@@ -12,15 +11,12 @@ import idem.cli.dashboard.LoopbackServer;
 import idem.cluster.client.ClusterClient;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(240)
 class DashboardTest {
@@ -43,17 +39,18 @@ class DashboardTest {
     }
 
     @Test
-    void aBrowserShowsTheRunAndTakesNoneOfItsTextForMarkup(@TempDir Path scratch) throws Exception {
-        Optional<Browser> browser = Browser.onPath();
-        assumeTrue(browser.isPresent(), "neither chromium nor google-chrome is on PATH");
+    void aBrowserShowsTheRunAndTakesNoneOfItsTextForMarkup() throws Exception {
         eventually(() -> assertThat(lookout.timeline(1)).hasSizeGreaterThan(3));
 
-        assertThat(browser.get().render(server.address(), scratch))
-                .contains("<title>Jam #1", "3 of 3 nodes live", "<polyline", "href=\"runs/1/results/page.html\"")
-                .contains("waits at " + lineOf("awaits a future") + " for the reply of spinner.answer")
-                .contains(cluster.nodes.node(2).address().toString())
-                .contains("&lt;img src=x id=injected&gt;")
-                .doesNotContain("id=\"injected\"", "out of touch");
+        String awaiting = lineOf("awaits a future");
+        try (var browser = Browser.open(server.address())) {
+            eventually(() -> assertThat(browser.driver().getPageSource())
+                    .contains("<title>Jam #1", "3 of 3 nodes live", "<polyline", "href=\"runs/1/results/page.html\"")
+                    .contains("waits at " + awaiting + " for the reply of spinner.answer")
+                    .contains(cluster.nodes.node(2).address().toString())
+                    .contains("&lt;img src=x id=injected&gt;")
+                    .doesNotContain("id=\"injected\"", "out of touch"));
+        }
     }
 
     @Test

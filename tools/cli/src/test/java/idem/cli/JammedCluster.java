@@ -36,6 +36,10 @@ final class JammedCluster implements AutoCloseable {
     }
 
     long submit(Class<? extends Program> program) throws IOException {
+        return submit(client, program);
+    }
+
+    static long submit(ClusterClient client, Class<? extends Program> program) throws IOException {
         return client.submit(
                 program.getSimpleName(),
                 Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY),

@@ -73,6 +73,7 @@ class NodeProbesTest {
                 "--cluster=" + folder.resolve("cluster"),
                 "--address=" + nodes.get(index),
                 "--data=" + folder.resolve("data-" + index),
+                "--found",
                 option));
         return processes.getLast();
     }

@@ -3,11 +3,11 @@ import {compact, dot, duration, element, shape} from './elements.js';
 const WIDTH = 660, HEIGHT = 150, LEFT = 40, TOP = 8, BOTTOM = 20, STEPS = 4;
 
 /**
- * Draws stacked areas against the time since a run was submitted, with a mark at each recovery. A point has `ms`,
- * `recoveries`, and a value under the name of each layer.
+ * Draws stacked areas against time, with a mark at each fault. A point has `ms`, and a value under the name of each
+ * layer. A fault has `ms`, and perhaps the `node` that was lost.
  */
-export function chart(points, layers, atLeast = 1) {
-  if (points.length < 2) {
+export function chart(points, layers, faults, atLeast = 1) {
+  if (points.length < 2 || points[0].ms === points.at(-1).ms) {
     return [];
   }
   const height = (point, depth) => layers.slice(0, depth).reduce((sum, layer) => sum + point[layer], 0);
@@ -28,15 +28,14 @@ export function chart(points, layers, atLeast = 1) {
   const areas = layers.map((layer, i) => shape('g', {class: layer},
       shape('polygon', {class: 'area', points: [...edge(i + 1), ...edge(i).reverse()].join(' ')}),
       shape('polyline', {class: 'edge', points: edge(i + 1).join(' ')})));
-  const marks = points
-      .filter((point, i) => i > 0 && point.recoveries > points[i - 1].recoveries)
-      .map(point => shape('line', {class: 'recovery', x1: x(point.ms), x2: x(point.ms), y1: TOP, y2: y(0)}));
+  const marks = faults.map(fault => shape('line', {class: 'fault', x1: x(fault.ms), x2: x(fault.ms), y1: TOP, y2: y(0)},
+      shape('title', {}, `${fault.node || 'a node'} was lost at about ${duration(fault.ms)}`)));
   return [
     shape('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': `${layers.join(', ')} over time`},
         axes.flat(), areas.reverse(), marks),
     element('div', {class: 'legend'},
         layers.map(layer => element('span', {}, dot(layer), layer)),
-        marks.length > 0 ? element('span', {}, dot('bad'), 'recovery') : [])];
+        marks.length > 0 ? element('span', {}, dot('bad'), 'a node was lost') : [])];
 }
 
 function roundStep(rough) {

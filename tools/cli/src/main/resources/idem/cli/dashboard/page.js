@@ -1,37 +1,37 @@
 import {chart} from './charts.js';
 import {bytes, compact, count, dot, duration, element, faint, meter, pill, show, table} from './elements.js';
+import {followLog} from './log.js';
+import {PHASE_TONES, showRuns} from './runs.js';
+import {fetchJson} from './server.js';
 
 const REFRESH_MS = 1000;
-const MOST_TABS = 12;
 const MOST_NODES_LISTED = 50;
 const MOST_OBJECTS_LISTED = 6;
-const PHASE_TONES = {queued: 'warn', running: 'accent', finished: 'good', failed: 'bad', cancelled: 'plain'};
 const HEALTH_TONES = {ok: 'good', draining: 'plain', suspected: 'bad', silent: 'bad'};
 const WAITS = {awaiting_future: ['accent', 'future'], awaiting_sender: ['plain', 'sender'],
   awaiting_credit: ['warn', 'credit'], halted: ['bad', 'halted']};
 
-async function fetchJson(path) {
-  const response = await fetch(path).catch(() => {
-    throw new Error('`idem dashboard` does not answer; start it again');
-  });
-  // A run of which a disk knows more comes with an error's status, and says why in its JSON.
-  if (!response.ok && !response.headers.get('Content-Type').startsWith('application/json')) {
-    throw new Error(await response.text());
-  }
-  return response.json();
-}
+const search = document.getElementById('search');
+let refreshes = 0;
 
 async function refresh() {
+  const turn = ++refreshes;
   try {
     const cluster = await fetchJson('status');
     const run = cluster.runs.find(each => `#${each.run}` === location.hash)
         ?? cluster.runs.findLast(each => each.phase === 'running') ?? cluster.runs.at(-1);
-    showCluster(cluster, run);
+    showCluster(cluster);
+    showRuns(cluster, run, search.value);
     if (cluster.error) {
       throw new Error(`${cluster.error} (last heard at ${new Date(cluster.at_ms).toLocaleTimeString()})`);
     }
     if (run) {
-      showRun(run, await fetchJson(`runs/${run.identity}`), cluster.at_ms);
+      const details = await fetchJson(`runs/${run.identity}`);
+      // The reader may have chosen another run meanwhile.
+      if (turn === refreshes) {
+        showRun(run, details, cluster.at_ms);
+        followLog(run);
+      }
     } else {
       show('verdict', line('plain', 'idle', 'this cluster has no runs yet; start one with `idem submit`'));
     }
@@ -44,12 +44,7 @@ async function refresh() {
 const line = (tone, label, text) => element('p', {}, pill(tone, label), text);
 const toneOf = node => HEALTH_TONES[node.health] ?? 'warn';
 
-function showCluster(cluster, shown) {
-  const tabs = cluster.runs.toReversed().filter((run, i) => i < MOST_TABS || run === shown || run.phase === 'running');
-  show('runs', tabs.map(run => element('a',
-      {href: `#${run.run}`, ...(run === shown && {'aria-current': 'page'})},
-      dot(PHASE_TONES[run.phase]), `${run.name} #${run.run}`)));
-
+function showCluster(cluster) {
   show('warnings', cluster.warnings.map(warning => line('bad', 'stale', warning)));
 
   const nodes = cluster.nodes.filter(node => node.standing === 'live' || node.standing === 'suspected');
@@ -71,7 +66,7 @@ function showCluster(cluster, shown) {
         ['Heap', ifHeard(node => meter(node.heap_used_bytes / node.heap_max_bytes, bytes(node.heap_used_bytes)))]]));
 }
 
-function showRun(run, {timeline, results, ending, error, number_in_doubt: numberInDoubt}, nowMs) {
+function showRun(run, {timeline, saving, results, ending, error, number_in_doubt: numberInDoubt}, nowMs) {
   document.title = `${run.name} #${run.run} · Idem`;
   const troubles = run.troubles ?? ending?.troubles ?? [];
   const summary = run.pace ?? (ending ? `the receipt is ${ending.receipt}` : run.place_in_queue
@@ -94,6 +89,8 @@ function showRun(run, {timeline, results, ending, error, number_in_doubt: number
           `${run.checkpoint_age_seconds.toFixed(1)} s`),
       figure('Recoveries', count(run.recoveries)));
 
+  show('failures', (ending?.traces ?? []).map(trace => element('pre', {}, trace.lines.join('\n'))));
+  show('saving', chart([{ms: 0, results: 0}, ...saving.points], ['results'], saving.faults, 4));
   showTimeline(run, timeline);
   showObjects(run);
   const folder = `runs/${numberInDoubt ? run.identity : run.run}/results`;
@@ -110,12 +107,13 @@ function showRun(run, {timeline, results, ending, error, number_in_doubt: number
 function showTimeline(run, timeline) {
   const points = timeline.slice(1).map((point, i) => ({
     ms: point.at_ms - run.submitted_ms,
-    recoveries: point.recoveries,
+    recovered: point.recoveries > timeline[i].recoveries,
     // A recovery takes back requests that will be served again.
     requests: Math.max(0, 1000 * (point.requests - timeline[i].requests) / (point.at_ms - timeline[i].at_ms)),
     ...point.busy_cores}));
-  show('rate', chart(points, ['requests']));
-  show('effort', chart(points, ['objects', 'messages', 'checkpoints'], run.cores));
+  const faults = points.filter(point => point.recovered);
+  show('rate', chart(points, ['requests'], faults));
+  show('effort', chart(points, ['objects', 'messages', 'checkpoints'], faults, run.cores));
 }
 
 function showObjects(run) {
