@@ -288,8 +288,7 @@ public final class ClusterSimulation {
             case Entry.Revive _ -> "revivals";
             case Entry.Forget _ -> "nodes forgotten";
             case Entry.Move _ -> "repairs";
-            case Entry.Advance(long _, RunCommand.Commit commit)
-            when !commit.moves().isEmpty() -> "epochs committed without a lost node";
+            case Entry.Advance(long _, RunCommand.SecureFallback _) -> "fallbacks secured";
             case Entry.Trim _ -> "trims";
             case Entry.Advance(long _, RunCommand.Reassign reassign) ->
                 "reassignments: "

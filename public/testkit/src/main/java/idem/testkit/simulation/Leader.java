@@ -81,7 +81,7 @@ final class Leader {
         if (!lacking.isEmpty()) {
             return CompletableFuture.failedFuture(new TooFewCopiesException(lacking));
         }
-        if (command instanceof RunCommand.Reassign || command instanceof RunCommand.Commit) {
+        if (command instanceof RunCommand.Reassign ) {
             cluster.proposedNs.put(command, cluster.timeline.nowNs());
         }
         var proposal = new CompletableFuture<Void>();

@@ -18,22 +18,17 @@ record LocalRecovery(Cluster cluster) implements Checker {
                 .filter(cluster.storage::wasDropped)
                 .forEach(layer ->
                         breach.accept("a disk was told to drop a layer of epoch " + layer.epoch() + " that is in use"));
-        List<RunCommand.Move> moves = switch (command) {
-            case RunCommand.Reassign reassign -> reassign.moves();
-            case RunCommand.Commit commit -> commit.moves();
-            case null, default -> List.of();
-        };
-        if (after.recoveries() == before.recoveries()) {
+        if (!(command instanceof RunCommand.Reassign reassign) || after.recoveries() == before.recoveries()) {
             return;
         }
-        if (moves.stream().anyMatch(move -> move.cause() == RunCommand.Cause.LOST_CHECKPOINT)) {
+        if (reassign.cause() == RunCommand.Cause.LOST_CHECKPOINT) {
             if (!cluster.storage.hasMissedCheckpoint()) {
                 breach.accept("every shard started afresh, though no checkpoint was out of reach");
             }
             return;
         }
         long sinceNs = cluster.proposedNs.getOrDefault(command, cluster.timeline.nowNs()) - LATELY_NS;
-        for (RunCommand.Move move : moves) {
+        for (RunCommand.Move move : reassign.moves()) {
             Node owner = cluster.nodes.get(before.ownerOf(move.shard()));
             boolean lost = owner.isDead() || cluster.suspectedNs.getOrDefault(owner.number, Long.MIN_VALUE) > sinceNs;
             if (!lost && (move.cause() == RunCommand.Cause.LOST_NODE || !hadBrokenWire(owner.machine, sinceNs))) {

@@ -135,7 +135,7 @@ public final class Simulation {
     }
 
     private static String describe(RunCommand endOfEpoch, ExecutionState before) {
-        if (endOfEpoch instanceof RunCommand.Commit commit && !commit.moves().isEmpty()) {
+        if (endOfEpoch instanceof RunCommand.Commit && before.carriedFrom() != 0) {
             return "epochs committed without a lost node";
         }
         if (endOfEpoch instanceof RunCommand.Reassign reassign) {

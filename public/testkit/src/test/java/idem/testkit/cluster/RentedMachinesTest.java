@@ -25,7 +25,7 @@ class RentedMachinesTest {
 
     @Test
     void aRunThatLosesEveryWorkerAndAZoneGoesOnFromItsFallback() {
-        var scene = new Scene(Periods.on(4, 2500), Conditions.standard(14), FLEET, 1);
+        var scene = new Scene(Periods.on(14, 1200), Conditions.standard(14), FLEET, 1);
         World world = scene.world;
         scene.await("a fallback", 90, () -> course(world).fallbacks().stream().anyMatch(Fallback::secured));
         long fallbackMs = course(world).fallbacks().getFirst().ranMs();

@@ -48,8 +48,8 @@ public final class Coordinator {
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
     private final OutcomeCollector outcomes = new OutcomeCollector();
-    private final ChurnPolicy churn = new ChurnPolicy();
-    private final OutageTimer outage = new OutageTimer();
+    private final ChurnDetector churn = new ChurnDetector();
+ private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
     private long runningSinceNs;
@@ -59,6 +59,7 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
+ 
 
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
@@ -115,18 +116,17 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
-            boolean recovered =
-                    known != null && course.recoveries() > known.course().recoveries();
+            boolean recovered = known != null && course.recoveries() > known.course().recoveries();
             if (recovered) {
-                churn.recovered();
-            }
+ churn.recovered(nanoClock.getAsLong());
+ }
             if (recovered || course.committed() != termination.epoch()) {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
             var views = new Views(state, pool.live(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
-            checkpointWanted = false;
+            checkpointWanted = known.epoch().isPartial();
             results.seeEpoch(course);
             broadcaster.announce(views, previous, checkpointWanted);
         }
@@ -200,19 +200,23 @@ public final class Coordinator {
         if (proposer.isDeciding() || pool.admitted().isEmpty()) {
             return;
         }
-        Set<Integer> lost = now.ownersOutside(pool.live());
-        if (lost.isEmpty()) {
+        boolean lost = now.hasOwnersOutside(pool.live());
+        if (!lost) {
             pool.judge(now.epoch().owners());
         }
         if (now.epoch().owners().contains(Owner.NOBODY.node())) {
             mover.start(now);
-        } else if (!lost.isEmpty() || now.epoch().isPartial()) {
-            recover(now, lost);
-        } else if (!now.ownersOutside(pool.admitted()).isEmpty()) {
+        } else if (lost) {
+            long nowNs = nanoClock.getAsLong();
+            scheduler.lost(nowNs);
+            mover.recover(now, checkpointWanted, nowNs);
+        } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {
             finish(now.course());
-        } else if (now.epoch().isComplete()) {
+        } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
+ commitSurvivors(now);
+ } else if (now.epoch().isComplete()) {
             commit(now);
         } else {
             mover.nameSuccessors(now);
@@ -220,39 +224,6 @@ public final class Coordinator {
                 moveOrCall(now);
             }
         }
-    }
-
-    private void recover(EpochContext now, Set<Integer> lost) {
-        long nowNs = nanoClock.getAsLong();
-        OpenEpoch epoch = now.epoch();
-        if (epoch.isPartial() && epoch.isComplete()) {
-            commitSurvivors(now, nowNs);
-        } else if (checkpointWanted && epoch.canDoWithout(lost) && churn.awaitsSurvivors(epoch.number(), nowNs)) {
-            epoch.exclude(lost, network);
-        } else {
-            scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
-        }
-    }
-
-    /** The same entry must replace the excluded shards. One that was only paused would take the commit for its own. */
-    private void commitSurvivors(EpochContext now, long nowNs) {
-        List<RunCommand.Move> moves = mover.replaceExcluded(now, nowNs);
-        if (moves.isEmpty()) {
-            mover.recover(now, nowNs);
-            return;
-        }
-        LOG.log(
-                Level.DEBUG,
-                () -> "epoch " + now.epoch().number() + " commits without nodes "
-                        + now.epoch().excluded());
-        if (!Boolean.getBoolean("x.eager")) {
-            scheduler.completed(
-                    nowNs,
-                    now.epoch().longestSnapshotNs(),
-                    now.epoch().busyShares(pool.coresByNode()).getMax());
-        }
-        proposeCommit(now, RunCommand.Verdict.MOVING, moves);
     }
 
     private void finish(ExecutionState course) {
@@ -272,7 +243,7 @@ public final class Coordinator {
     /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        boolean due = seemsOver || now.epoch().isUrgent() || scheduler.isDue(nowNs);
+        boolean due = seemsOver || churn.wantsCheckpoint() || now.epoch().isUrgent() || scheduler.isDue(nowNs);
         boolean mayMove = !results.isWithholding() && !(due && movedSinceCommit(now.course()));
         boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {
@@ -292,9 +263,15 @@ public final class Coordinator {
         broadcaster.announce(now.views(), now.epoch().number(), checkpointWanted);
     }
 
+    /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
+    private void commitSurvivors(EpochContext now) {
+        scheduler.completed(nanoClock.getAsLong(), now.epoch().longestSnapshotNs(), now.epoch().busyShares(pool.coresByNode()).getMax());
+        proposeCommit(now, RunCommand.Verdict.MOVING);
+    }
+
     private void commit(EpochContext now) {
         int epoch = now.epoch().number();
-
+        
         if (termination.epoch() != epoch) {
             termination = termination.then(epoch, now.epoch().census());
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
@@ -313,16 +290,16 @@ public final class Coordinator {
         if (fault != null) {
             proposer.decide(new RunCommand.Fail(fault));
         } else {
-            churn.committedInFull();
-            proposeCommit(now, verdict, List.of());
+            proposeCommit(now, verdict);
         }
     }
 
-    private void proposeCommit(EpochContext now, RunCommand.Verdict verdict, List<RunCommand.Move> moves) {
+    private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {
         long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
+        churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
-        proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs, moves));
+        proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {

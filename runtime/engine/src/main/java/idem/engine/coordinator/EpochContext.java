@@ -19,9 +19,9 @@ record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, R
         return state.course();
     }
 
-    Set<Integer> ownersOutside(List<Member> members) {
+    boolean hasOwnersOutside(List<Member> members) {
         Set<Integer> outside = new HashSet<>(epoch.owners());
         members.forEach(member -> outside.remove(member.node()));
-        return outside;
+        return !outside.isEmpty();
     }
 }

@@ -1,25 +1,27 @@
 package idem.engine.coordinator;
 
+import idem.engine.run.RunCommand;
+import idem.engine.run.ShardRecord;
 import idem.engine.checkpoint.NewLayers;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.ExecutionState;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
@@ -28,14 +30,14 @@ final class OpenEpoch {
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private final Set<Integer> awaitingPins = new TreeSet<>();
-    /** The lost nodes that the epoch is to commit without. Shards may have heard that from an earlier leader. */
-    private final Set<Integer> excluded = new TreeSet<>();
+    private final long participants;
 
-    private boolean crowded;
+ private boolean crowded;
 
     OpenEpoch(ExecutionState course) {
         this.course = course;
         course.shards().forEach(shard -> owners.add(shard.owner().node()));
+ participants = course.shards().stream().filter(this::takesPart).count();
     }
 
     int number() {
@@ -61,15 +63,10 @@ final class OpenEpoch {
         for (Report.Checkpoint checkpoint : status.checkpoints()) {
             // Reports can overtake each other.
             Report.Checkpoint latest =
-                    checkpoints.merge(checkpoint.shard(), checkpoint, (old, next) -> isLater(next, old) ? next : old);
+                    checkpoints.merge(checkpoint.shard(), checkpoint, (old, next) -> old.awaitsPins() ? next : old);
             var _ = latest.awaitsPins() ? awaitingPins.add(latest.shard()) : awaitingPins.remove(latest.shard());
-            excluded.addAll(latest.excluded());
         }
-        if (isPartial()) {
-            if (status.checkpoints().isEmpty() || !status.checkpoints().stream().allMatch(this::isResealed)) {
-                tellOfExcluded(node, network);
-            }
-        } else if (isSealed()) {
+        if (isSealed()) {
             tellOfPins(wasSealed ? Set.of(node) : owners, network);
         }
     }
@@ -84,38 +81,25 @@ final class OpenEpoch {
     }
 
     boolean isComplete() {
-        return isPartial()
-                ? IntStream.range(0, course.shards().size())
-                        .allMatch(shard -> isExcluded(shard) || isResealed(checkpoints.get(shard)))
-                : isSealed() && awaitingPins.isEmpty();
+        return isSealed() && awaitingPins.isEmpty();
     }
 
+    /** See {@link ExecutionState#checkpointEpoch}. */
     boolean isPartial() {
-        return !excluded.isEmpty();
+        return course.checkpointEpoch() < number();
     }
 
-    Set<Integer> excluded() {
-        return excluded;
-    }
-
-    /** Says whether the epoch could commit without some owners. It can't once shards have been told that all pins are in. */
-    boolean canDoWithout(Set<Integer> lost) {
-        return (isPartial() || !isSealed())
-                && owners.stream().anyMatch(node -> !lost.contains(node) && !excluded.contains(node));
-    }
-
-    void exclude(Set<Integer> lost, Network network) {
-        if (excluded.addAll(lost)) {
-            owners.stream().filter(node -> !excluded.contains(node)).forEach(node -> tellOfExcluded(node, network));
-        }
+    /** Says whether any shard that takes part in the checkpoints would be left in place by some moves. */
+    boolean hasSurvivorsOf(List<RunCommand.Move> moves) {
+        return moves.stream().filter(move -> takesPart(course.shards().get(move.shard()))).count() < participants;
     }
 
     /** Returns each shard's part in the commit of the complete epoch. */
     List<NewLayers> layers() {
         return IntStream.range(0, course.shards().size())
-                .mapToObj(shard -> isExcluded(shard)
-                        ? new NewLayers(course.shards().get(shard).checkpoint(), 0)
-                        : Objects.requireNonNull(checkpoints.get(shard)).layer())
+                .mapToObj(shard -> takesPart(course.shards().get(shard))
+                        ? Objects.requireNonNull(checkpoints.get(shard)).layer()
+                        : new NewLayers(course.shards().get(shard).checkpoint(), 0))
                 .toList();
     }
 
@@ -166,25 +150,12 @@ final class OpenEpoch {
                 busy.getAverage());
     }
 
-    private static boolean isLater(Report.Checkpoint next, Report.Checkpoint old) {
-        int more = next.excluded().size() - old.excluded().size();
-        return more > 0 || (more == 0 && old.awaitsPins());
-    }
-
-    private boolean isExcluded(int shard) {
-        return excluded.contains(course.shards().get(shard).owner().node());
-    }
-
-    private boolean isResealed(Report.@Nullable Checkpoint checkpoint) {
-        return checkpoint != null && checkpoint.excluded().size() == excluded.size();
-    }
-
-    private void tellOfExcluded(int node, Network network) {
-        network.toHost(node, new Direction.Exclude(number(), List.copyOf(excluded)).toPacket());
+    private boolean takesPart(ShardRecord shard) {
+        return shard.owner().incarnation() <= course.checkpointEpoch();
     }
 
     private boolean isSealed() {
-        return checkpoints.size() == course.shards().size();
+        return checkpoints.size() == participants;
     }
 
     /** A host that misses this goes on reporting that it waits, and is told again. */

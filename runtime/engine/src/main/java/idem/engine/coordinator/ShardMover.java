@@ -89,21 +89,12 @@ final class ShardMover {
                         RunCommand.Cause.PLACEMENT));
     }
 
-    /** Gives up the moves that are being prepared, and replaces the owners that are lost. */
-    void recover(EpochContext now, long nowNs) {
+    /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
+ void recover(EpochContext now, boolean checkpointing, long nowNs) {
         lending.hurry(nowNs);
         abandonMoves();
-        evacuate(now);
-    }
-
-    /** As {@link #recover}, but returns the moves for a partial commit to make. There are none if no other node is admitted. */
-    List<RunCommand.Move> replaceExcluded(EpochContext now, long nowNs) {
-        lending.hurry(nowNs);
-        abandonMoves();
-        List<Member> others = pool.admitted().stream()
-                .filter(member -> !now.epoch().excluded().contains(member.node()))
-                .toList();
-        return others.isEmpty() ? List.of() : movesOnto(others, now);
+        List<RunCommand.Move> moves = evacuation(now);
+        propose(new RunCommand.Reassign(now.course().epoch(), moves,  checkpointing && now.epoch().hasSurvivorsOf(moves)));
     }
 
     void abandonMoves() {
@@ -117,21 +108,17 @@ final class ShardMover {
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */
     void evacuate(EpochContext now) {
-        move(now.course(), movesOnto(pool.admitted(), now));
+        move(now.course(), evacuation(now));
     }
 
-    /** Finds new owners among {@code members} for the shards of all other nodes. */
-    private List<RunCommand.Move> movesOnto(List<Member> members, EpochContext now) {
-        return now.rebalancer().house(now.nodes(), members, standbys.successors(now.course())).entrySet().stream()
-                .map(home -> new RunCommand.Move(
-                        home.getKey(), home.getValue(), causeOfLeaving(now.nodes()[home.getKey()], now)))
-                .toList();
-    }
-
-    private RunCommand.Cause causeOfLeaving(int node, EpochContext now) {
-        return pool.isLive(node) && !now.epoch().excluded().contains(node)
-                ? RunCommand.Cause.PLACEMENT
-                : RunCommand.Cause.LOST_NODE;
+    private List<RunCommand.Move> evacuation(EpochContext now) {
+        return now.rebalancer().house(now.nodes(), pool.admitted(), standbys.successors(now.course())).entrySet().stream()
+                        .map(home -> new RunCommand.Move(
+                                home.getKey(),
+                                home.getValue(),
+                                pool.isLive(now.nodes()[home.getKey()])
+                                        ? RunCommand.Cause.PLACEMENT
+                                        : RunCommand.Cause.LOST_NODE)).toList();
     }
 
     void nameSuccessors(EpochContext now) {
@@ -176,10 +163,13 @@ final class ShardMover {
     }
 
     private void move(ExecutionState course, List<RunCommand.Move> moves) {
-        var command = new RunCommand.Reassign(course.epoch(), moves);
+        propose(new RunCommand.Reassign(course.epoch(), moves));
+ }
+
+ private void propose(RunCommand.Reassign command) {
         LOG.log(
                 Level.DEBUG,
-                () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + command.cause());
+                () -> "epoch " + command.epoch() + " moves " + command.moves().size() + " shards: " + command.cause());
         proposer.decide(command);
     }
 }

@@ -46,7 +46,7 @@ final class Views {
         List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
         List<BlobRef> packs = since == 0 ? state.packs() : List.of();
         var standing = new Direction.Standing(
-                course.epoch(), course.committed(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
+                course.epoch(), course.committed(), course.checkpointEpoch(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
 
         Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
         return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention);

@@ -40,12 +40,16 @@ public final class DeferredValues {
         return values.isEmpty();
     }
 
-    public void retain(Predicate<FutureName> pinned) {
-        values.keySet().removeIf(pinned.negate());
+    /** Takes some of the values out, and returns them. */
+    public DeferredValues take(Predicate<FutureName> wanted) {
+        var taken = new DeferredValues();
+        taken.values.putAll(values);
+        taken.values.keySet().removeIf(wanted.negate());
+        values.keySet().removeAll(taken.values.keySet());
+        return taken;
     }
 
-    /** Leaves this empty. */
-    public byte[] takeLayer() {
+    public byte[] toLayer() {
         long size = values.values().stream()
                 .mapToLong(words -> HEADER_BYTES + (long) Integer.BYTES * words.length)
                 .sum();
@@ -56,7 +60,7 @@ public final class DeferredValues {
             out.asIntBuffer().put(words);
             out.position(out.position() + Integer.BYTES * words.length);
         });
-        values.clear();
+        
         out.putInt(MAGIC);
         return layer;
     }

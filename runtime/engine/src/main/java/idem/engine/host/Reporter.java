@@ -75,13 +75,13 @@ final class Reporter {
         standing = next;
     }
 
-    /** Notes a stored checkpoint, and says whether it is the last of {@code shards} that the open epoch needs. */
-    boolean checkpointed(int epoch, Report.Checkpoint checkpoint, int shards) {
+    /** Notes a stored checkpoint, and says whether it is the last that the open epoch needs. */
+ boolean checkpointed(int epoch, Report.Checkpoint checkpoint, Collection<ShardRunner> runners) {
         if (epoch != standing.epoch()) {
             return false;
         }
         checkpoints.put(checkpoint.shard(), checkpoint);
-        return checkpoints.size() == shards;
+        return areAllStored(runners);
     }
 
     /** Hears that the coordinator may lack this host's last report, or the host its last word. Any thread may call it. */
@@ -128,7 +128,7 @@ final class Reporter {
                 .filter(Objects::nonNull)
                 .toList();
         List<Report.Checkpoint> stored =
-                checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
+                areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
         network.toCoordinator(new Report.Status(
@@ -148,6 +148,10 @@ final class Reporter {
                         poll,
                         stored)
                 .toPacket());
+    }
+
+    private boolean areAllStored(Collection<ShardRunner> runners) {
+        return checkpoints.size() == runners.stream().filter(runner -> runner.incarnation() <= standing.checkpointEpoch()).count();
     }
 
     /** A shard that has yet to hear of a commit would overstate its part. */

@@ -307,7 +307,6 @@ public final class RunHost implements AutoCloseable {
             case Direction.View view -> see(view);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
-            case Direction.Exclude lost -> runners.tellAll(shard -> shard.exclude(lost));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
@@ -443,7 +442,7 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
-                if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.size())) {
+                if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
                     report();
                 }
             }

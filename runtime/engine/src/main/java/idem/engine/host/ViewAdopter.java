@@ -88,8 +88,10 @@ final class ViewAdopter {
         List<Direction.Start> mine = view.starts().stream()
                 .filter(start -> changes.containsKey(start.shard()))
                 .toList();
-        if (view.standing().epoch() > known) {
-            followers.bundler.open(view.standing().epoch(), runners.size() + mine.size());
+        int checkpointEpoch = view.standing().checkpointEpoch();
+        if (checkpointEpoch > ownership.standing().checkpointEpoch()) {
+            followers.bundler.open(checkpointEpoch, (int) next.owners().stream()
+                    .filter(owner -> owner.node() == node && owner.incarnation() <= checkpointEpoch).count());
         }
         // Shards must see the outlook before any packet that is let through because of it.
         runners.tellAll(shard -> shard.see(next));

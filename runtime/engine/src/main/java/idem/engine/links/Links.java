@@ -41,7 +41,6 @@ public final class Links {
 
     private final TrafficCounter urgentBatches = new TrafficCounter();
     private List<Owner> owners;
-    private List<Integer> excluded = List.of();
     private int checkpointed;
     private long logBytes;
     private long backlogBytes;
@@ -243,14 +242,9 @@ public final class Links {
         toConfirm.clear();
     }
 
-    /** Names the nodes whose shards take no checkpoint in the open epoch, so that this shard's must hold all that they were sent. */
-    public void setExcluded(List<Integer> nodes) {
-        excluded = nodes;
-    }
-
-    /** Says whether the checkpoint has heard from all the receivers that it asked, but for those that are excluded. */
+    /** Says whether the checkpoint has heard from all the receivers that it asked. */
     public boolean canSeal() {
-        return outgoing.values().stream().allMatch(link -> link.canSeal() || excluded.contains(link.node()));
+        return outgoing.values().stream().allMatch(link -> link.canSeal(checkpointed));
     }
 
     /** Says whether all that was sent before the checkpoint is known to have arrived. */
@@ -258,8 +252,13 @@ public final class Links {
         return outgoing.values().stream().allMatch(OutLink::hasAllArrived);
     }
 
+    /** Says whether a seal that was made in {@code epoch} may have relied on the checkpoint of a receiver that is now lost. */
+    public boolean hasLostReceiverSince(int epoch) {
+        return outgoing.values().stream().anyMatch(link -> link.logBytes() > 0 && link.wasReplacedAfter(epoch));
+    }
+
     public List<InFlight> seal() {
-        return gather(link -> excluded.contains(link.node()) ? link.sealUncovered() : link.seal(checkpointed));
+        return gather(link -> link.seal(checkpointed));
     }
 
     /** Returns every batch that is in no committed checkpoint of its receiver's. */

@@ -191,8 +191,13 @@ final class OutLink {
         }
     }
 
-    boolean canSeal() {
-        return acked >= awaitedEnd;
+    boolean canSeal(int epoch) {
+ return acked >= awaitedEnd || wasReplacedAfter(epoch);
+    }
+
+    /** Says whether the receiver has got a new owner since {@code epoch}, and so takes no checkpoint of that. */
+    boolean wasReplacedAfter(int epoch) {
+        return route.peerOwner().incarnation() > epoch;
     }
 
     boolean hasAllArrived() {
@@ -203,12 +208,6 @@ final class OutLink {
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
         return read(uncovered(epoch, Math.max(endAtCheckpoint, logStart)));
-    }
-
-    /** As {@link #seal}, where the receiver stays at its committed checkpoint. */
-    List<Batch> sealUncovered() {
-        coveredAtSeal = logStart;
-        return read(log.subList(0, (int) Math.max(0, endAtCheckpoint - logStart)));
     }
 
     List<Batch> log() {
@@ -237,6 +236,9 @@ final class OutLink {
 
     /** What a receiver took before it heard the call will be in its checkpoint, or the epoch will not commit. */
     private long covered(int epoch) {
+        if (wasReplacedAfter(epoch)) {
+            return logStart;
+        }
         return Math.max(logStart, ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint);
     }
 

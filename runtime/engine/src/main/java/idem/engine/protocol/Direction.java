@@ -41,9 +41,6 @@ public sealed interface Direction {
     /** Every shard has sealed its checkpoint of {@code epoch}, so these shards of the host's have had all its pins. */
     record PinsArrived(int epoch, List<Integer> shards) implements Direction {}
 
-    /** These nodes are lost, and {@code epoch} is to commit without them. Their shards keep the checkpoints that they had. */
-    record Exclude(int epoch, List<Integer> nodes) implements Direction {}
-
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
     record Successors(List<StandbyAssignment> successions, boolean moving) implements Direction {}
 
@@ -89,13 +86,14 @@ public sealed interface Direction {
     /**
      * The state of the run as a whole.
      *
+     * @param checkpointEpoch see {@link idem.engine.run.ExecutionState#checkpointEpoch}
      * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
-            int epoch, int committed, boolean checkpointWanted, long slackWords, boolean ended, long reportGapNs) {
+            int epoch, int committed, int checkpointEpoch, boolean checkpointWanted, long slackWords, boolean ended, long reportGapNs) {
 
-        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 500_000_000);
+        public static final Standing UNKNOWN = new Standing(0, 0, 0, false, 0, false, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);

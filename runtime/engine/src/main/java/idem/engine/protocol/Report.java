@@ -117,15 +117,8 @@ public sealed interface Report {
      * One shard's stored checkpoint, and what it shows.
      *
      * @param awaitsPins whether it still lacks some large values, until it hears which of them are needed
-     * @param excluded the nodes whose checkpoints it can do without, in ascending order; see {@link Direction.Exclude}
      */
-    record Checkpoint(
-            int shard,
-            NewLayers layer,
-            boolean awaitsPins,
-            List<Integer> excluded,
-            TerminationCounts census,
-            Usage usage) {}
+    record Checkpoint(int shard, NewLayers layer, boolean awaitsPins, TerminationCounts census, Usage usage) {}
 
     /**
      * What a shard spent.

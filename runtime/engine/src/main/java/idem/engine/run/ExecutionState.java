@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param ranMs about how long it would take to compute the committed checkpoints again
  * @param fallbacks at most two, of which the earlier is secured
  * @param mostOwners how many nodes it has run on at once
+ * @param carriedFrom the earlier epoch whose checkpoints are still under way, or 0
  */
 public record ExecutionState(
         @Tag(1) int epoch,
@@ -34,7 +35,7 @@ public record ExecutionState(
         @Tag(7) long ranMs,
         @Tag(8) List<ShardRecord> shards,
         @Tag(9) List<Fallback> fallbacks,
-        @Tag(10) int mostOwners) {
+        @Tag(10) int mostOwners, @Tag(11) int carriedFrom) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 
@@ -51,12 +52,20 @@ public record ExecutionState(
                 0,
                 Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())),
                 List.of(),
-                0);
+                0, 0);
     }
 
     /** Says whether a coordinator has ever placed the run. */
     public boolean hasBegun() {
         return epoch > 1;
+    }
+
+    /**
+     * Returns the epoch of the checkpoints that the next commit will record. If that is not the open one, the commit is
+     * <em>partial</em>: the shards that have got new owners since then take no part, and stay at their last checkpoints.
+     */
+    public int checkpointEpoch() {
+        return carriedFrom == 0 ? epoch : carriedFrom;
     }
 
     /** Lists the owners' nodes, by shard. */
@@ -87,7 +96,7 @@ public record ExecutionState(
         if (command.epoch() != epoch || (rollback && command.moves().size() != shards.size())) {
             return this;
         }
-        return (rollback ? rolledBack() : this).nextEpoch(command.moves());
+        return (rollback ? rolledBack() : this).nextEpoch(command.moves(), command.carriesOver() ? checkpointEpoch() : 0);
     }
 
     ExecutionState commit(RunCommand.Commit command) {
@@ -108,8 +117,7 @@ public record ExecutionState(
                         ranMs + command.ranMs(),
                         next,
                         fallbacks,
-                        mostOwners)
-                .nextEpoch(command.moves());
+                        mostOwners, 0).nextEpoch(List.of(), 0);
     }
 
     ExecutionState beginFallback() {
@@ -133,14 +141,14 @@ public record ExecutionState(
         List<ShardRecord> next = shards.stream()
                 .map(shard -> new ShardRecord(Owner.NOBODY, shard.checkpoint()))
                 .toList();
-        return with(next, fallbacks).nextEpoch(List.of());
+        return with(next, fallbacks).nextEpoch(List.of(), 0);
     }
 
     ExecutionState withoutShards() {
         return with(List.of(), List.of());
     }
 
-    private ExecutionState nextEpoch(List<RunCommand.Move> moves) {
+    private ExecutionState nextEpoch(List<RunCommand.Move> moves, int nextCarriedFrom) {
         List<ShardRecord> next = new ArrayList<>(shards);
         for (RunCommand.Move move : moves) {
             next.set(
@@ -164,7 +172,7 @@ public record ExecutionState(
                 ranMs,
                 next,
                 fallbacks,
-                Math.max(mostOwners, owners));
+                Math.max(mostOwners, owners), nextCarriedFrom);
     }
 
     /** Going back to a fallback counts as committing it now, which rules out every interim checkpoint from before. */
@@ -181,7 +189,7 @@ public record ExecutionState(
                         0,
                         shardsWith(_ -> List.of()),
                         List.of(),
-                        mostOwners)
+                        mostOwners, 0)
                 : new ExecutionState(
                         epoch,
                         epoch,
@@ -192,7 +200,7 @@ public record ExecutionState(
                         target.ranMs(),
                         shardsWith(target.checkpoints()::get),
                         otherFallbacks(),
-                        mostOwners);
+                        mostOwners, 0);
     }
 
     /** Leaves out one that is the same as the committed checkpoints, and so would be lost with them. */
@@ -222,7 +230,6 @@ public record ExecutionState(
                 rollbacks,
                 ranMs,
                 nextShards,
-                nextFallbacks,
-                mostOwners);
+                nextFallbacks, mostOwners, carriedFrom);
     }
 }

@@ -19,9 +19,17 @@ public sealed interface RunCommand {
                 : new FinishInTrouble(blob, outcome.report().getFirst());
     }
 
-    /** Gives shards new owners. */
+    /**
+     * Gives shards new owners.
+     *
+     * @param carriesOver whether the other shards go on with the checkpoints that they are taking, instead of abandoning them
+     */
     @Tag(6)
-    record Reassign(@Tag(1) int epoch, @Tag(2) List<Move> moves) implements RunCommand {
+    record Reassign(@Tag(1) int epoch, @Tag(2) List<Move> moves, @Tag(3) boolean carriesOver) implements RunCommand {
+        public Reassign(int epoch, List<Move> moves) {
+            this(epoch, moves, false);
+        }
+
         public long count(Cause cause) {
             return moves.stream().filter(move -> move.cause() == cause).count();
         }
@@ -39,20 +47,13 @@ public sealed interface RunCommand {
      * Commits a checkpoint of every shard, in shard order.
      *
      * @param ranMs how long the shards ran for it
-     * @param moves made along with it. Shards that took no checkpoint, since their nodes were lost, keep their last and must be among these.
      */
     @Tag(2)
     record Commit(
             @Tag(1) int epoch,
             @Tag(2) List<NewLayers> layers,
             @Tag(3) Verdict verdict,
-            @Tag(4) long ranMs,
-            @Tag(5) List<Move> moves)
-            implements RunCommand {
-        public Commit(int epoch, List<NewLayers> layers, Verdict verdict, long ranMs) {
-            this(epoch, layers, verdict, ranMs, List.of());
-        }
-    }
+            @Tag(4) long ranMs) implements RunCommand {}
 
     /** Sets the committed checkpoints aside as a {@link Fallback}, in place of any that is not yet secured. */
     @Tag(20)

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.protocol.Direction;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
 import idem.engine.protocol.Report;
@@ -52,9 +53,10 @@ final class Checkpointer {
     }
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
-    void takeIfDue(int epoch, boolean isCheckpointDue) {
+    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
+ int epoch = standing.epoch();
         if (isCheckpointDue) {
-            checkpoint(epoch);
+ checkpoint(standing.checkpointEpoch());
         } else if (interims.isDue(
                 slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
             takeInterim(epoch);
@@ -71,7 +73,7 @@ final class Checkpointer {
 
     /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
     void endEpoch(int committed) {
-        boolean partial = checkpoints.isPartial();
+        boolean partial = checkpoints.isCarried();
         if (checkpoints.close(committed)) {
             shardImage.commit(committed, partial);
             parts.meter.commit();

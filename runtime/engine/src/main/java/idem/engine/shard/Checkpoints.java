@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned.
  *
- * <p>If nodes are excluded from the epoch, their shards stay at older checkpoints and pin nothing. This one must then hold all that
- * it has sent them since, and every value that they may ask for. If it is stored already, further layers make up for that.
+ * <p>When other shards are lost, it is carried into the next epoch. Those stay at older checkpoints, and pin nothing. So this one
+ * must hold all that it has sent them since, and every value that they may ask for. If it is sealed already, further layers add that.
  */
 final class Checkpoints {
     /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
@@ -47,38 +47,37 @@ final class Checkpoints {
     /** That of the checkpoint under way, or 0. */
     private int openEpoch;
 
-    private List<Integer> excluded = List.of();
-    /** Whether values that nobody pinned were left out, after which no node can be excluded. */
-    private boolean reliesOnPins;
+    /** The epoch that it has been carried into, or 0. */
+    private int carriedInto;
 
     private @Nullable Taken unsealed;
     private List<CompletableFuture<Layer>> storing = List.of();
-    private boolean isStoring;
-    private @Nullable Stored stored;
+    /** It is null while layers are being stored. */
+ private @Nullable Stored stored;
 
-    /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
+    private boolean awaitsPins;
+ /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
     private long unstoredBytes;
 
     private long lastImageBytes;
 
     record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
-    private record Stored(
-            int epoch,
+    /** @param epoch the one whose commit it is fit for */
+ private record Stored(int epoch,
             NewLayers added,
             ImageChain chain,
             DeferredValues deferred,
-            List<Integer> excluded,
             TerminationCounts census,
             Report.Usage usage) {
-        Stored excluding(List<Integer> nodes) {
-            return new Stored(epoch, added, chain, deferred, nodes, census, usage);
+        Stored fitFor(int laterEpoch) {
+            return new Stored(laterEpoch, added, chain, deferred, census, usage);
         }
 
         Stored plus(List<Layer> more) {
             List<Layer> layers =
                     Stream.concat(added.layers().stream(), more.stream()).toList();
-            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, excluded, census, usage);
+            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, usage);
         }
     }
 
@@ -159,7 +158,7 @@ final class Checkpoints {
         TerminationCounts census =
                 taken.census().plus(links.hasAllArrived() ? TerminationCounts.NOTHING : TerminationCounts.IN_FLIGHT);
         var none = new NewLayers(List.of(), image.kept());
-        var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), excluded, census, taken.usage());
+        var sealed = new Stored(Math.max(epoch, carriedInto), none, image.chain(), taken.deferred(), census, taken.usage());
         unsealed = null;
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
         List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
@@ -167,43 +166,35 @@ final class Checkpoints {
         for (int i = 0; i < puts.size(); i++) {
             countUntilStored(epoch, ifLarge(contents.get(i).length), puts.get(i));
         }
-        store(
-                sealed,
-                excluded.isEmpty()
-                        ? puts
-                        : Stream.concat(puts.stream(), putDeferred(sealed).stream())
-                                .toList());
+        if (isCarried()) {
+            store(sealed, Stream.concat(puts.stream(), putDeferred(sealed, _ -> true).stream()).toList(), false);
+        } else {
+            store(sealed, puts, !sealed.deferred().isEmpty());
+        }
     }
 
-    /** Hears that the open epoch is to commit without the shards of some nodes. A repeat does nothing. */
-    void exclude(List<Integer> nodes) {
-        excluded = Stream.concat(excluded.stream(), nodes.stream())
-                .distinct()
-                .sorted()
-                .toList();
-        links.setExcluded(excluded);
-        resealIfNeeded();
-    }
-
-    /** Says whether the open epoch may commit without some shards' pins. */
-    boolean isPartial() {
-        return !excluded.isEmpty();
-    }
-
-    /** A restore sends only the batches of the last layer that has any, so a new one takes the place of those that were sealed. */
-    private void resealIfNeeded() {
+    /** Hears that the checkpoint, taken or not, is now for the commit of {@code epoch}. The links must know its owners. */
+    void carryInto(int epoch) {
+        carriedInto = epoch;
         Stored last = stored;
-        if (last == null || isStoring || reliesOnPins || last.excluded().equals(excluded)) {
-            return;
+        if (last != null) {
+            reseal(last);
         }
-        List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last));
-        List<Links.InFlight> batches = links.seal();
-        if (batches.stream().anyMatch(link -> excluded.contains(links.nodeOf(link.receiver())))) {
-            byte[] layer = LayerBlob.ofBatches(batches);
+    }
+
+    boolean isCarried() {
+        return carriedInto != 0;
+    }
+
+    /** A restore sends only the batches of the last layer, so a new one takes the place of those that were sealed. */
+    private void reseal(Stored last) {
+        List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last, _ -> true));
+        if (links.hasLostReceiverSince(last.epoch())) {
+            byte[] layer = LayerBlob.ofBatches(links.seal());
             driver.wrote(0, layer.length, 0);
-            puts.add(world.bundler().storeLate(last.epoch(), layer));
+            puts.add(world.bundler().storeLate(openEpoch, layer));
         }
-        store(last.excluding(excluded), puts);
+        store(last.fitFor(carriedInto), puts, false);
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -220,31 +211,31 @@ final class Checkpoints {
     /** Completes a checkpoint that has waited for its epoch's pins. A repeat does nothing. */
     void storeDeferred(int epoch, Predicate<FutureName> pinned) {
         Stored first = stored;
-        if (first == null || first.epoch() != epoch || first.deferred().isEmpty() || isPartial()) {
+        if (first == null || first.epoch() != epoch || !awaitsPins) {
             return;
         }
-        stored = null;
-        first.deferred().retain(pinned);
-        reliesOnPins = true;
-        store(first, putDeferred(first));
+        store(first, putDeferred(first, pinned), false);
     }
 
-    private List<CompletableFuture<Layer>> putDeferred(Stored checkpoint) {
-        if (checkpoint.deferred().isEmpty()) {
+    private List<CompletableFuture<Layer>> putDeferred(Stored checkpoint, Predicate<FutureName> wanted) {
+        DeferredValues values = checkpoint.deferred().take(wanted);
+        if (values.isEmpty()) {
             return List.of();
         }
-        byte[] layer = checkpoint.deferred().takeLayer();
+        byte[] layer = values.toLayer();
         driver.wrote(layer.length, 0, 0);
-        return List.of(world.bundler().storeLate(checkpoint.epoch(), layer));
+        return List.of(world.bundler().storeLate(openEpoch, layer));
     }
 
     /** Adds some layers to a checkpoint once they are stored, and reports it. */
-    private void store(Stored before, List<CompletableFuture<Layer>> puts) {
-        storing = puts;
-        isStoring = true;
+    private void store(Stored before, List<CompletableFuture<Layer>> puts, boolean thenAwaitsPins) {
+ int epoch = openEpoch;
+ stored = null;
+ awaitsPins = thenAwaitsPins;
+ storing = puts;
         var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
-                    if (openEpoch != before.epoch()) {
+                    if (openEpoch != epoch) {
                         return;
                     }
                     if (failure != null) {
@@ -257,18 +248,19 @@ final class Checkpoints {
                     }
                     Stored now = before.plus(
                             puts.stream().map(CompletableFuture::join).toList());
-                    stored = now;
-                    isStoring = false;
+                    if (now.epoch() < carriedInto) {
+ reseal(now);
+ return;
+ }
+ stored = now;
                     driver.checkpointed(
                             now.epoch(),
                             new Report.Checkpoint(
                                     shard,
                                     onTop(now.added().layers(), now.added().kept()),
-                                    !now.deferred().isEmpty(),
-                                    now.excluded(),
+                                    awaitsPins,
                                     now.census(),
                                     now.usage()));
-                    resealIfNeeded();
                 }));
     }
 
@@ -294,9 +286,7 @@ final class Checkpoints {
         Stored last = stored;
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
-        excluded = List.of();
-        links.setExcluded(excluded);
-        reliesOnPins = false;
+ carriedInto = 0;
         unstoredBytes = 0;
         unsealed = null;
         storing = List.of();

@@ -109,13 +109,18 @@ public final class Shard {
     public void see(RunView outlook) {
         Direction.Standing next = outlook.standing();
         if (next.epoch() != standing.epoch()) {
-            checkpointer.endEpoch(next.committed());
+            if (next.checkpointEpoch() != standing.checkpointEpoch()) {
+ checkpointer.endEpoch(next.committed());
+ }
             parts.links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
                 parts.post.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
+            if (next.checkpointEpoch() < next.epoch()) {
+                checkpointer.checkpoints.carryInto(next.epoch());
+            }
         }
         standing = next;
     }
@@ -123,12 +128,6 @@ public final class Shard {
     /** Hears that every pin of {@code epoch} has reached its home. */
     public void pinsArrived(int epoch) {
         checkpointer.checkpoints.storeDeferred(epoch, name -> parts.subscriptions.isPinned(name, epoch));
-    }
-
-    public void exclude(Direction.Exclude lost) {
-        if (lost.epoch() == standing.epoch()) {
-            checkpointer.checkpoints.exclude(lost.nodes());
-        }
     }
 
     public void pursue(DeadlockProbe inquiry) {
@@ -209,11 +208,11 @@ public final class Shard {
     }
 
     public boolean isCheckpointDue() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.epoch();
+        return standing.checkpointWanted() && parts.links.checkpointed() < standing.checkpointEpoch() && parts.incarnation <= standing.checkpointEpoch();
     }
 
     public void checkpointIfDue() {
-        checkpointer.takeIfDue(standing.epoch(), isCheckpointDue());
+        checkpointer.takeIfDue(standing, isCheckpointDue());
         slices.turnToMessages();
     }
 

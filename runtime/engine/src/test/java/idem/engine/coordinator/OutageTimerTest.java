@@ -38,6 +38,6 @@ class OutageTimerTest {
     }
 
     private static ExecutionState after(long seconds) {
-        return new ExecutionState(9, 8, 0, false, 0, 0, 1000 * seconds, List.of(), List.of(), 0);
+        return new ExecutionState(9, 8, 0, false, 0, 0, 1000 * seconds, List.of(), List.of(), 0, 0);
     }
 }
