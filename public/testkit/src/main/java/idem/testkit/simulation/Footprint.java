@@ -19,7 +19,7 @@ final class Footprint {
     private static final int REFERENCE_BYTES = 4;
 
     /** These belong to the thread, and so were left by earlier tests too. */
-    private static final String SPARE_BUFFERS = "idem.engine.channels.Buffers";
+    private static final String SPARE_BUFFERS = "idem.engine.blocks.BlockPool";
 
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Deque<Object> unvisited = new ArrayDeque<>();

@@ -17,7 +17,7 @@ public class AuditedEndTest {
 
     @Test
     void lookingAtQueuesNeedsNoMemoryAndLosesNoRequest() throws Exception {
-        Patch starved = Patch.prologue("idem/engine/channels/Buffers", "take", hook("noMemoryForLooking"));
+        Patch starved = Patch.prologue("idem/engine/blocks/BlockPool", "take", hook("noMemoryForLooking"));
         assertThat(run("lookAtQueues", starved)).isEmpty();
     }
 

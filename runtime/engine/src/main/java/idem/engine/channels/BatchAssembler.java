@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.ObservedValues;
@@ -52,6 +53,7 @@ public final class BatchAssembler {
     private final int shard;
     private final Links links;
     private final Tracer tracer;
+    private final WordBuffer scratch = new WordBuffer();
     private final List<Bundle> pending = new ArrayList<>();
 
     /** Those that have grown since they were last passed on. */
@@ -140,7 +142,7 @@ public final class BatchAssembler {
             bundle.isFresh = false;
             if (!bundle.sentOnce || !takeShortcuts(bundle, others)) {
                 bundle.sentOnce = true;
-                send(bundle, Buffers.ofThisThread());
+                send(bundle, BlockPool.ofThisThread());
                 batched = true;
             }
         }
@@ -154,7 +156,7 @@ public final class BatchAssembler {
             return;
         }
         begunInTurn = 0;
-        Buffers buffers = Buffers.ofThisThread();
+        BlockPool buffers = BlockPool.ofThisThread();
         for (Bundle bundle : pending) {
             byReceiver[bundle.receiver] = null;
             if (bundle.isFresh || !bundle.shortcuts.isEmpty()) {
@@ -169,7 +171,7 @@ public final class BatchAssembler {
      * Ends an object's turn. If it has written a lot, to one receiver on another node, that goes to the log while it is in the
      * cache, and the next object gets the same array to write in. No entry may be open.
      */
-    void endTurn(Buffers buffers) {
+    void endTurn(BlockPool buffers) {
         Outbox only = begunInTurn == 1 ? latest : null;
         begunInTurn = 0;
         // A receiver may have moved since it took words by a shortcut, and those must be logged first.
@@ -279,7 +281,7 @@ public final class BatchAssembler {
         return true;
     }
 
-    private void send(Bundle bundle, Buffers buffers) {
+    private void send(Bundle bundle, BlockPool buffers) {
         for (Shortcut shortcut : bundle.shortcuts) {
             bundle.segments.add(shortcut.close());
         }
@@ -291,7 +293,7 @@ public final class BatchAssembler {
             log(bundle, outbox, buffers);
         }
         boolean onlyNotes = bundle.batch == null;
-        List<FutureName> unsettled = end(bundle, buffers);
+        List<FutureName> unsettled = end(bundle);
         if (onlyNotes) {
             links.sendNotes(bundle.receiver, bundle.creditSlackNs);
         } else {
@@ -301,9 +303,9 @@ public final class BatchAssembler {
     }
 
     /** Moves an outbox's words to the link's log. */
-    private void log(Bundle bundle, Outbox outbox, Buffers buffers) {
+    private void log(Bundle bundle, Outbox outbox, BlockPool buffers) {
         if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
-            links.send(bundle.receiver, end(bundle, buffers));
+            links.send(bundle.receiver, end(bundle));
         }
         if (outbox.size() > 0) {
             batchOf(bundle).add(outbox);
@@ -312,9 +314,9 @@ public final class BatchAssembler {
         buffers.give(outbox.detach());
     }
 
-    private List<FutureName> end(Bundle bundle, Buffers buffers) {
+    private List<FutureName> end(Bundle bundle) {
         WordBuffer notes = bundle.notes == null ? NO_NOTES : bundle.notes;
-        List<FutureName> unsettled = batchOf(bundle).end(tracer.chainOf(bundle.cause), notes, buffers);
+        List<FutureName> unsettled = batchOf(bundle).end(tracer.chainOf(bundle.cause), notes, scratch);
         bundle.batch = null;
         bundle.notes = null;
         return unsettled;

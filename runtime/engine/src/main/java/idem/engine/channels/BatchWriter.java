@@ -68,14 +68,14 @@ final class BatchWriter {
     }
 
     /** Writes the rest, and returns the futures that the batch mentions without their values. */
-    List<FutureName> end(byte[] chain, WordBuffer notes, Buffers buffers) {
+    List<FutureName> end(byte[] chain, WordBuffer notes, WordBuffer futures) {
         out.setInt(0, out.size());
         out.putBytes(chain);
         out.padToWord();
         if (cells == null && notes.size() == 0) {
             return List.of();
         }
-        WordBuffer futures = buffers.scratch;
+
         futures.clear();
         List<FutureName> unsettled = cells().writeTo(futures);
         out.putWords(futures.array(), 0, futures.size());

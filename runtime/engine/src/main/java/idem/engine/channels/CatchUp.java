@@ -18,7 +18,7 @@ public final class CatchUp {
     private int epoch;
 
     /** How far one end of a channel has got. */
-    record Mark(Channel channel, long position, long hash) {
+    public record Mark(Channel channel, long position, long hash) {
         static Mark of(Outbox outbox) {
             return new Mark(outbox.channel, outbox.position, outbox.hash);
         }

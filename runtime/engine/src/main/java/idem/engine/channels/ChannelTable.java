@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.futures.FutureTable;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class ChannelTable {
     final Map<Long, Overdraft> overdrafts = new HashMap<>();
 
     private final List<Outbox> writtenLocally = new ArrayList<>();
-    private Buffers buffers = Buffers.ofThisThread();
+    private BlockPool buffers = BlockPool.ofThisThread();
 
     /** How many words have come, on all channels together. */
     long receivedWords;
@@ -90,7 +91,7 @@ public final class ChannelTable {
 
     /** Must be called whenever the shard may have moved to another thread. */
     public void enterThread() {
-        buffers = Buffers.ofThisThread();
+        buffers = BlockPool.ofThisThread();
     }
 
     public Outbox outbox(Channel channel) {
@@ -371,7 +372,7 @@ public final class ChannelTable {
         return outboxes.values();
     }
 
-    Buffers buffers() {
+    BlockPool buffers() {
         return buffers;
     }
 
@@ -381,7 +382,7 @@ public final class ChannelTable {
 
     /** Returns how many words a merge may sort at once. */
     int mostSortedWords() {
-        return (int) Math.min(queueBudgetWords, Buffers.LARGEST_WORDS - Entry.NAME_WORDS);
+        return (int) Math.min(queueBudgetWords, BlockPool.LARGEST_WORDS - Entry.NAME_WORDS);
     }
 
     /** Returns how far past its credit an object may send at one go, before that is worth a {@link Spool}. */

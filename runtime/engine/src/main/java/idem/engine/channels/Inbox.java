@@ -3,6 +3,7 @@ package idem.engine.channels;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.Future;
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
@@ -74,7 +75,7 @@ public final class Inbox extends WordQueue {
 
     private long phaseMentions;
     /** Only in a merge's sorted inbox, whose run is an index: the requests that it points to. */
-    private int[] rows = Buffers.NONE;
+    private int[] rows = BlockPool.NONE;
 
     private int rowWords;
     private int entryEnd;
@@ -282,7 +283,7 @@ public final class Inbox extends WordQueue {
             throw new DivergenceException(channel, "some of its messages are missing");
         }
         var piece = new Piece(batch.part(packedAt, packedBytes), length, positions);
-        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(channelTable.buffers()) : Buffers.NONE;
+        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(channelTable.buffers()) : BlockPool.NONE;
         requireHash(startHash + StreamHash.of(array, (int) overlap, start));
 
         hash = endHash;
@@ -321,7 +322,7 @@ public final class Inbox extends WordQueue {
     }
 
     @Override
-    Buffers buffers() {
+    BlockPool buffers() {
         return channelTable.buffers();
     }
 
@@ -468,7 +469,7 @@ public final class Inbox extends WordQueue {
             saved = null;
             if (rowWords > 0) {
                 channelTable.buffers().give(rows);
-                rows = Buffers.NONE;
+                rows = BlockPool.NONE;
                 rowWords = 0;
             }
         }

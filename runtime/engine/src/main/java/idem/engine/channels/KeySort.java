@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.BlockPool;
 import java.util.Arrays;
 
 /**
@@ -16,7 +17,7 @@ final class KeySort {
     private static final int SPARE_BUCKET_BITS = 1;
     private static final int MOST_INSERTED = 24;
 
-    private final Buffers buffers;
+    private final BlockPool buffers;
     private final Rows rows;
     private final int[] index;
     private final int start;
@@ -30,7 +31,7 @@ final class KeySort {
     record Rows(int[] words, int count, int stride, boolean longKey, long least, long greatest) {}
 
     /** Counts the keys. The index will be written from {@code start} on, once every row has been {@link #deal}t. */
-    KeySort(Rows rows, int[] index, int start, Buffers buffers) {
+    KeySort(Rows rows, int[] index, int start, BlockPool buffers) {
         this.rows = rows;
         this.index = index;
         this.start = start;

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.Protocol;
 import idem.engine.futures.Cell;
 import java.util.Arrays;
@@ -32,9 +33,9 @@ public final class Merge {
     private final @Nullable Inbox sorted;
 
     /** The senders in the round, and how many requests each has in it. */
-    private int[] ranks = Buffers.NONE;
+    private int[] ranks = BlockPool.NONE;
 
-    private int[] counts = Buffers.NONE;
+    private int[] counts = BlockPool.NONE;
     private int joined;
 
     /** Whether the round looked through all the senders, after which the tree is built again. */

@@ -3,14 +3,15 @@ package idem.engine.channels;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.Future;
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.Run;
 import idem.engine.futures.Cell;
 import org.jspecify.annotations.Nullable;
 
 /** The first few requests of the run at the front of an inbox. One of these serves for run after run. */
 public abstract class OpenRun extends Run {
-    private int[] words = Buffers.NONE;
-    private int[] rows = Buffers.NONE;
+    private int[] words = BlockPool.NONE;
+    private int[] rows = BlockPool.NONE;
     private @Nullable Inbox inbox;
     private @Nullable Cell future;
     private int method;
@@ -42,8 +43,8 @@ public abstract class OpenRun extends Run {
     /** Removes the requests that were served from the inbox. */
     protected final void close(int served) {
         requireNonNull(inbox).removeFromRun(served);
-        words = Buffers.NONE;
-        rows = Buffers.NONE;
+        words = BlockPool.NONE;
+        rows = BlockPool.NONE;
         inbox = null;
         future = null;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import idem.api.Future;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.Outlet;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Stub;
@@ -326,7 +327,7 @@ public final class Outbox extends Outlet {
         position += positions();
         framing = 0;
         expectedWords = Math.min(end, ChannelTable.LEAST_WINDOW_WORDS);
-        words = Buffers.NONE;
+        words = BlockPool.NONE;
         end = 0;
         earlierMentioned = null;
         lastMentioned = null;

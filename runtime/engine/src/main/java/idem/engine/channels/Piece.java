@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSource;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ final class Piece {
     @Nullable
     Piece next;
 
-    private int[] array = Buffers.NONE;
+    private int[] array = BlockPool.NONE;
     private @Nullable SharedBytes packed;
 
     /** Takes the first so many words of an array that nobody else holds. */
@@ -37,7 +38,7 @@ final class Piece {
     }
 
     /** Returns an array that starts with the words. */
-    int[] array(Buffers buffers) {
+    int[] array(BlockPool buffers) {
         SharedBytes bytes = packed;
         if (bytes != null) {
             array = buffers.take(words);

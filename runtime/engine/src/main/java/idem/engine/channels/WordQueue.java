@@ -2,6 +2,7 @@ package idem.engine.channels;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.WordReader;
 import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSink;
@@ -22,7 +23,7 @@ abstract class WordQueue extends WordReader {
     private @Nullable Piece first;
     private @Nullable Piece last;
 
-    abstract Buffers buffers();
+    abstract BlockPool buffers();
 
     public final boolean isEmpty() {
         return at == end && first == null;
@@ -41,7 +42,7 @@ abstract class WordQueue extends WordReader {
     /** Gives up a front that has all been read. */
     final void dropFront() {
         buffers().give(words);
-        words = Buffers.NONE;
+        words = BlockPool.NONE;
         at = 0;
         end = 0;
     }

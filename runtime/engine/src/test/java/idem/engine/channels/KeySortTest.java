@@ -2,6 +2,7 @@ package idem.engine.channels;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.Words;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ class KeySortTest {
         LongSummaryStatistics range = Arrays.stream(keys).summaryStatistics();
         var rows = new KeySort.Rows(words, keys.length, STRIDE, true, range.getMin(), range.getMax());
         int[] index = new int[START + keys.length * KeySort.ENTRY_WORDS];
-        var sort = new KeySort(rows, index, START, Buffers.ofThisThread());
+        var sort = new KeySort(rows, index, START, BlockPool.ofThisThread());
         for (int row = 0; row < keys.length; row += ROWS_PER_SENDER) {
             sort.deal(row * STRIDE, Math.min(row + ROWS_PER_SENDER, keys.length) * STRIDE, row / ROWS_PER_SENDER);
         }

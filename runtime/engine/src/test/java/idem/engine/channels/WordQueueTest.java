@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
+import idem.engine.blocks.BlockPool;
 import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
@@ -26,8 +27,8 @@ class WordQueueTest {
 
     private static final class Queue extends WordQueue {
         @Override
-        Buffers buffers() {
-            return Buffers.ofThisThread();
+        BlockPool buffers() {
+            return BlockPool.ofThisThread();
         }
 
         @Override
@@ -154,7 +155,7 @@ class WordQueueTest {
     }
 
     private void appendWords(int[] run) {
-        queue.append(Buffers.ofThisThread().exchange(run.clone(), 0, run.length, run.length), run.length, run[1]);
+        queue.append(BlockPool.ofThisThread().exchange(run.clone(), 0, run.length, run.length), run.length, run[1]);
     }
 
     private Piece packed(int[] run) {

@@ -1,47 +1,47 @@
-package idem.engine.channels;
+package idem.engine.blocks;
 
-import idem.engine.wire.WordBuffer;
 import java.util.Arrays;
 
 /**
- * A worker thread's scratch space and spare arrays. A channel holds an array only while it has words in it, so the few that are in use stay in
- * the cache, and 100,000 quiet channels cost no memory.
+ * A worker thread's spare arrays, for pages of {@link Blocks} and for scratch space. Each thread has its own, so an array that
+ * is used again is likely to be in that core's cache.
  */
-final class Buffers {
-    static final int[] NONE = {};
+public final class BlockPool {
+    public static final int[] NONE = {};
 
-    private static final ThreadLocal<Buffers> OF_THREAD = ThreadLocal.withInitial(Buffers::new);
+    private static final ThreadLocal<BlockPool> OF_THREAD = ThreadLocal.withInitial(BlockPool::new);
     private static final int LEAST_SHIFT = 5;
     private static final int MOST_SHIFT = 20;
 
     /** No larger array is kept. */
-    static final int LARGEST_WORDS = 1 << MOST_SHIFT;
+    public static final int LARGEST_WORDS = 1 << MOST_SHIFT;
+
+    static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
     /** Queues fill and drain in waves. What doesn't fit here between two waves is allocated again, and promoted. */
     private static final long MOST_WORDS =
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
 
-    final WordBuffer scratch = new WordBuffer();
-
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];
     private long spareWords;
 
-    private Buffers() {}
+    private BlockPool() {}
 
-    static Buffers ofThisThread() {
+    public static BlockPool ofThisThread() {
         return OF_THREAD.get();
     }
 
-    int[] take(int words) {
+    /** Returns an array of at least so many words, which may hold anything. */
+    public int[] take(int words) {
         int shift = Math.max(LEAST_SHIFT, 32 - Integer.numberOfLeadingZeros(Math.max(words, 1) - 1));
         if (shift > MOST_SHIFT) {
-            return new int[(int) Math.min(5L * words / 4, Integer.MAX_VALUE - 8)];
+            return new int[(int) Math.min(5L * words / 4, LONGEST_ARRAY)];
         }
         return counts[shift] == 0 ? new int[1 << shift] : pop(shift);
     }
 
-    void give(int[] array) {
+    public void give(int[] array) {
         int shift = Integer.numberOfTrailingZeros(array.length);
         if (shift < LEAST_SHIFT || shift > MOST_SHIFT || array.length != 1 << shift) {
             return;
@@ -57,7 +57,7 @@ final class Buffers {
     }
 
     /** Returns an array of at least {@code words} that starts with {@code old}'s from {@code from} to {@code to}. */
-    int[] exchange(int[] old, int from, int to, int words) {
+    public int[] exchange(int[] old, int from, int to, int words) {
         int[] array = take(words);
         System.arraycopy(old, from, array, 0, to - from);
         give(old);
