@@ -35,7 +35,8 @@ class PlantedBugsTest {
                 field(INBOX, "hash", "J"),
                 new VarInsnNode(Opcodes.LSTORE, 3));
         Patch noAudit = Patch.result("idem/engine/channels/ChannelTable", "imbalance", new LdcInsnNode(0L));
-        assertCaught("firehose", "P3", " served \\d+ requests, not \\d+$", everySegmentIsNew, noAudit);
+        Patch noSendersAudit = Patch.result("idem/engine/channels/SendTable", "imbalance", new LdcInsnNode(0L));
+        assertCaught("firehose", "P3", " served \\d+ requests, not \\d+$", everySegmentIsNew, noAudit, noSendersAudit);
     }
 
     @Test
@@ -136,7 +137,7 @@ class PlantedBugsTest {
         List<Patch> probes = List.of(
                 probe("idem/engine/serving/Population", "retire", "children collected"),
                 probe("idem/engine/futures/FutureTable", "forget", "futures forgotten"),
-                probe("idem/engine/channels/ChannelTable", "forget", "channels forgotten"),
+                probe("idem/engine/channels/SendTable", "forget", "channels forgotten"),
                 probe("idem/engine/channels/BatchAssembler", "give", "values given in answer to a pin"),
                 probe("idem/engine/channels/Shortcut", "close", "shortcuts taken"),
                 probe(OUT_LINK, "goBack", "links rewound"),

@@ -81,6 +81,15 @@ public final class Blocks {
         return (long) page << Integer.SIZE | offset;
     }
 
+    /** Replaces a block that is on no chain by a larger one, with the same futures and its first so many words of entries. */
+    public long grow(long block, int keptWords, int entryWords) {
+        long grown = allocate(entryWords);
+        System.arraycopy(array(block), (int) block, array(grown), (int) grown, ENTRIES + keptWords);
+        array(block)[(int) block + MENTION] = 0;
+        free(block);
+        return grown;
+    }
+
     /** Frees one block, and lets go of the futures that it mentions. */
     public void free(long block) {
         int page = pageOf(block);
@@ -106,6 +115,14 @@ public final class Blocks {
     /** Returns the array that a block lies in, from the offset {@code (int) block}. */
     public int[] array(long block) {
         return pages[pageOf(block)];
+    }
+
+    public static int pageOf(long block) {
+        return (int) (block >>> Integer.SIZE);
+    }
+
+    public int[] page(int number) {
+        return pages[number];
     }
 
     /** Returns how many words of entries a block has room for, which may be more than were asked for. */
@@ -261,10 +278,6 @@ public final class Blocks {
         } else {
             records[before * RECORD + AFTER] = after;
         }
-    }
-
-    private static int pageOf(long block) {
-        return (int) (block >>> Integer.SIZE);
     }
 
     /** Returns the least class with so many words. Each power of two has two: itself, and half as much again. */

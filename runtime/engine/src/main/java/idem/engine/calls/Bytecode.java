@@ -17,7 +17,7 @@ final class Bytecode {
     static final Type VALUES = Type.getType(Values.class);
     static final Type WORDS = Type.getType(Words.class);
     static final Type INT_ARRAY = Type.getType(int[].class);
-    static final Method STUB_CONSTRUCTOR = method("<init>", void.class, Outlet.class, Values.class);
+    static final Method STUB_CONSTRUCTOR = method("<init>", void.class, Outlet.class, CursorPages.class, Values.class);
     static final Method ARRAY = method("array", int[].class);
 
     private Bytecode() {}

@@ -30,7 +30,7 @@ public abstract class Protocol implements Dispatcher {
     }
 
     /** {@return a reference that implements the interface by writing to {@code outlet}} */
-    public abstract Stub newStub(Outlet outlet);
+    public abstract Stub newStub(Outlet outlet, CursorPages pages);
 
     /**
      * Reads all of a request's arguments and then calls {@code target}. Whatever that throws passes through.

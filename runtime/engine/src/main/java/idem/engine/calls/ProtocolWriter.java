@@ -49,11 +49,12 @@ final class ProtocolWriter {
     }
 
     private void newStub() {
-        GeneratorAdapter code = Bytecode.beginMethod(writer, method("newStub", Stub.class, Outlet.class));
+        GeneratorAdapter code =
+                Bytecode.beginMethod(writer, method("newStub", Stub.class, Outlet.class, CursorPages.class));
         Type stub = Type.getObjectType(Generated.stubOf(type).internalName());
         code.newInstance(stub);
         code.dup();
-        code.loadArg(0);
+        code.loadArgs();
         pushValues(code);
         code.invokeConstructor(stub, Bytecode.STUB_CONSTRUCTOR);
         Bytecode.endMethod(code);

@@ -1,15 +1,89 @@
 package idem.engine.calls;
 
+import idem.api.spi.NamedFuture;
 import idem.verifier.runtime.ObjectReference;
+import org.jspecify.annotations.Nullable;
 
-/** A reference as a program holds it. References are equal if they lead to the same object, and print as its name. */
+/**
+ * A reference as a program holds it. References are equal if they lead to the same object, and print as its name.
+ *
+ * <p>It is also its channel's write <em>cursor</em>: the end of a run, and how far that may grow before its block is full or its
+ * credit is spent. So a request like the last touches only the stub and the words that it writes. A cursor is open only within
+ * its sender's turn. It names its page by number, since storing a reference would dirty the garbage collector's card.
+ *
+ * <p>The cursor's methods are static, and take a stub, so that none can clash with a method of a program's interface.
+ */
 public abstract class Stub implements ObjectReference {
+    private static final int CLOSED = -1;
+
     protected final Outlet outlet;
     protected final Values values;
 
-    protected Stub(Outlet outlet, Values values) {
+    private final CursorPages pages;
+    private int page;
+    private int at;
+    private int limit;
+
+    /** What the requests of the run have in common. */
+    private int method = CLOSED;
+
+    private int futureCaller;
+    private int futureNumber;
+    private long lastKey;
+
+    protected Stub(Outlet outlet, CursorPages pages, Values values) {
         this.outlet = outlet;
+        this.pages = pages;
         this.values = values;
+    }
+
+    /** Adds a flat request that takes no future, and returns where its {@code stride} words go in {@link #pageOf}. */
+    protected static int append(Stub stub, int method, int stride, long key) {
+        return fits(stub, method, stride, key)
+                ? advance(stub, stride, key)
+                : stub.outlet.append(method, stride, null, key);
+    }
+
+    /** Does the same for a request with a future. It returns -1, and adds nothing, if a run can't carry that one. */
+    protected static int append(Stub stub, int method, int stride, long key, @Nullable Object future) {
+        if (!(future instanceof NamedFuture<?> named)) {
+            return -1;
+        }
+        if (named.number() == stub.futureNumber
+                && named.caller() == stub.futureCaller
+                && fits(stub, method, stride, key)) {
+            return advance(stub, stride, key);
+        }
+        return Words.isBrief(named) ? stub.outlet.append(method, stride, named, key) : -1;
+    }
+
+    protected static int[] pageOf(Stub stub) {
+        return stub.pages.page(stub.page);
+    }
+
+    /** Lets a stub write up to {@code room} words of requests with that method and future, and with no lower key. */
+    public static void openCursor(
+            Stub stub, int page, int at, int room, int method, @Nullable NamedFuture<?> future, long key) {
+        stub.page = page;
+        stub.at = at;
+        stub.limit = at + room;
+        stub.method = method;
+        stub.lastKey = key;
+        if (future != null) {
+            stub.futureCaller = (int) future.caller();
+            stub.futureNumber = (int) future.number();
+        }
+    }
+
+    /** Returns where in its page the next request would go. */
+    public static int cursorOf(Stub stub) {
+        return stub.at;
+    }
+
+    /** Has a stub ask its outlet before it writes again, and returns the last request's key. */
+    public static long closeCursor(Stub stub) {
+        stub.method = CLOSED;
+        return stub.lastKey;
     }
 
     public final Outlet outlet() {
@@ -29,5 +103,19 @@ public abstract class Stub implements ObjectReference {
     @Override
     public final String toString() {
         return outlet.receiverName();
+    }
+
+    private static boolean fits(Stub stub, int method, int stride, long key) {
+        return method == stub.method
+                && stride <= stub.limit - stub.at
+                && key >= stub.lastKey
+                && stub.pages.writerId == Thread.currentThread().threadId();
+    }
+
+    private static int advance(Stub stub, int stride, long key) {
+        int start = stub.at;
+        stub.at = start + stride;
+        stub.lastKey = key;
+        return start;
     }
 }

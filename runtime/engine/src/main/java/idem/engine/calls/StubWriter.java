@@ -20,21 +20,20 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * becomes:
  *
  * <pre>
- * int at = outlet.append(3, 3, f, key);
+ * int at = append(this, 3, 3, key, f);
  * if (at >= 0) {
- *     int[] words = outlet.array();
+ *     int[] words = pageOf(this);
  *     words[at] = key;
  *     Words.setDouble(words, at + 1, x);
  *     return;
  * }
- * outlet.checkKey(key);
- * outlet.begin(3);
+ * WordWriter out = outlet.begin(3, key);
  * try {
- *     at = outlet.claim(3);
- *     int[] words = outlet.array();
+ *     at = out.claim(3);
+ *     int[] words = out.array();
  *     words[at] = key;
  *     Words.setDouble(words, at + 1, x);
- *     values.writeFuture(f, outlet);
+ *     values.writeFuture(f, out);
  * } catch (Throwable thrown) {
  *     outlet.abandon();
  *     throw thrown;
@@ -43,19 +42,21 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * </pre>
  */
 final class StubWriter {
+    private static final Type STUB = Type.getType(Stub.class);
+    private static final Type WRITER = Type.getType(WordWriter.class);
+
     private final Type self;
     private final Method request;
     private final GeneratorAdapter code;
-    private final int outlet;
+
+    /** The local variable with the writer of a request that is not in a run. */
+    private final int out;
 
     private StubWriter(Type self, ClassWriter writer, Method request) {
         this.self = self;
         this.request = request;
         code = Bytecode.beginMethod(writer, org.objectweb.asm.commons.Method.getMethod(request));
-        outlet = code.newLocal(OUTLET);
-        code.loadThis();
-        code.getField(self, "outlet", OUTLET);
-        code.storeLocal(outlet);
+        out = code.newLocal(WRITER);
     }
 
     static byte[] write(Class<?> type) {
@@ -82,9 +83,9 @@ final class StubWriter {
 
     /** Passes a mark or a close to the outlet's method of the same name. */
     private void forward() {
-        code.loadLocal(outlet);
+        pushOutlet();
         code.loadArgs();
-        code.invokeVirtual(OUTLET, method(request.getName(), void.class, request.getParameterTypes()));
+        code.invokeInterface(OUTLET, method(request.getName(), void.class, request.getParameterTypes()));
         Bytecode.endMethod(code);
     }
 
@@ -99,28 +100,26 @@ final class StubWriter {
                 return;
             }
         }
-        if (keyed) {
-            code.loadLocal(outlet);
-            pushKey();
-            code.invokeVirtual(OUTLET, method("checkKey", void.class, long.class));
-        }
-        code.loadLocal(outlet);
+
+        pushOutlet();
         code.push(number);
-        code.invokeVirtual(OUTLET, method("begin", void.class, int.class));
+        pushKey(keyed);
+        code.invokeInterface(OUTLET, method("begin", WordWriter.class, int.class, long.class));
+        code.storeLocal(out);
         Label encoding = code.mark();
         int next = 0;
         while (next < parameters.length) {
             next = parameters[next].isPrimitive() ? putPrimitives(parameters, next) : putValue(parameters, next);
         }
         Label encoded = code.mark();
-        code.loadLocal(outlet);
+        pushOutlet();
         boolean oneWay = request.getReturnType() == void.class;
-        code.invokeVirtual(OUTLET, oneWay ? method("send", void.class) : method("call", Future.class));
+        code.invokeInterface(OUTLET, oneWay ? method("send", void.class) : method("call", Future.class));
         code.returnValue();
         if (parameters.length > 0) {
             code.catchException(encoding, encoded, null);
-            code.loadLocal(outlet);
-            code.invokeVirtual(OUTLET, method("abandon", void.class));
+            pushOutlet();
+            code.invokeInterface(OUTLET, method("abandon", void.class));
             code.throwException();
         }
         code.endMethod();
@@ -128,20 +127,17 @@ final class StubWriter {
 
     /** Returns from the stub, unless the request has a future that a run can't carry. */
     private void append(int number, Flat flat, boolean keyed) {
-        code.loadLocal(outlet);
+        code.loadThis();
         code.push(number);
         code.push(flat.stride());
+        pushKey(keyed);
         if (flat.future() < 0) {
-            code.loadLocal(outlet);
+            code.invokeStatic(STUB, method("append", int.class, Stub.class, int.class, int.class, long.class));
         } else {
             code.loadArg(flat.future());
+            code.invokeStatic(
+                    STUB, method("append", int.class, Stub.class, int.class, int.class, long.class, Object.class));
         }
-        if (keyed) {
-            pushKey();
-        } else {
-            code.push(Outlet.NO_KEY);
-        }
-        code.invokeVirtual(OUTLET, method("append", int.class, int.class, int.class, Object.class, long.class));
         int start = code.newLocal(Type.INT_TYPE);
         code.storeLocal(start);
         Label declined = new Label();
@@ -149,37 +145,48 @@ final class StubWriter {
             code.loadLocal(start);
             code.ifZCmp(GeneratorAdapter.LT, declined);
         }
+        code.loadThis();
+        code.invokeStatic(STUB, method("pageOf", int[].class, Stub.class));
         setPrimitives(start, 0, request.getParameterCount());
         code.returnValue();
         code.mark(declined);
     }
 
-    private void pushKey() {
-        code.loadArg(0);
-        code.cast(Type.getType(request.getParameterTypes()[0]), Type.LONG_TYPE);
+    private void pushOutlet() {
+        code.loadThis();
+        code.getField(self, "outlet", OUTLET);
+    }
+
+    private void pushKey(boolean keyed) {
+        if (keyed) {
+            code.loadArg(0);
+            code.cast(Type.getType(request.getParameterTypes()[0]), Type.LONG_TYPE);
+        } else {
+            code.push(Outlet.NO_KEY);
+        }
     }
 
     /** Puts consecutive primitives after one check for room, and returns the index of the next parameter. */
     private int putPrimitives(Class<?>[] parameters, int first) {
         int start = code.newLocal(Type.INT_TYPE);
-        code.loadLocal(outlet);
+        code.loadLocal(out);
         code.push(Bytecode.wordsOfPrimitives(parameters, first));
-        code.invokeVirtual(OUTLET, method("claim", int.class, int.class));
+        code.invokeVirtual(WRITER, method("claim", int.class, int.class));
         code.storeLocal(start);
         int end = first;
         while (end < parameters.length && parameters[end].isPrimitive()) {
             end++;
         }
+        code.loadLocal(out);
+        code.invokeVirtual(WRITER, Bytecode.ARRAY);
         setPrimitives(start, first, end);
         return end;
     }
 
-    /** Stores the primitives among some parameters side by side, from the place in the variable {@code start}. */
+    /** Stores the primitives among some parameters side by side in the array that is on the stack, from the place in the variable {@code start}. */
     private void setPrimitives(int start, int first, int end) {
         Class<?>[] parameters = request.getParameterTypes();
         int array = code.newLocal(Bytecode.INT_ARRAY);
-        code.loadLocal(outlet);
-        code.invokeVirtual(OUTLET, Bytecode.ARRAY);
         code.storeLocal(array);
         for (int next = first, offset = 0; next < end; next++) {
             Class<?> type = parameters[next];
@@ -202,7 +209,7 @@ final class StubWriter {
         code.loadThis();
         code.getField(self, "values", VALUES);
         code.loadArg(index);
-        code.loadLocal(outlet);
+        code.loadLocal(out);
         String name = parameters[index] == Future.class ? "writeFuture" : "write";
         code.invokeVirtual(VALUES, method(name, void.class, Object.class, WordWriter.class));
         return index + 1;

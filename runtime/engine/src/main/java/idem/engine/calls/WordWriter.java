@@ -10,6 +10,9 @@ public abstract class WordWriter {
 
     protected int[] words = NO_WORDS;
     protected int end;
+
+    /** So many words at the array's end are not this writer's. */
+    protected int foreignWords;
     /** Null, or is shown each value within another, and says whether it has put something else for it. */
     @Nullable
     Predicate<Object> leavesOut;
@@ -88,7 +91,7 @@ public abstract class WordWriter {
     }
 
     private void reserve(int count) {
-        if (words.length - end < count) {
+        if (words.length - foreignWords - end < count) {
             makeRoom(count);
         }
     }

@@ -1,6 +1,5 @@
 package idem.engine.channels;
 
-import idem.engine.blocks.BlockPool;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.ObservedValues;
@@ -62,16 +61,16 @@ public final class BatchAssembler {
     /** The pending bundles again, by receiver. */
     private @Nullable Bundle[] byReceiver = {};
 
-    /** The outbox that was begun last, and how many have been in this turn. */
-    private @Nullable Outbox latest;
-
-    private int begunInTurn;
+    /** How many words turns have written since any were last passed on. */
+    private long freshWords;
 
     private static final class Bundle {
         final int receiver;
         final List<Outbox> segments = new ArrayList<>();
         List<Cell> gifts = List.of();
-        List<Shortcut> shortcuts = List.of();
+
+        /** The outboxes whose words have gone by a shortcut, and have yet to be logged. */
+        List<Outbox> shortcuts = List.of();
 
         /** How many batches the shortcuts have saved. */
         int saved;
@@ -84,6 +83,8 @@ public final class BatchAssembler {
         /** What is in the log already. */
         @Nullable
         BatchWriter batch;
+
+        long batchNumber;
 
         @Nullable
         WordBuffer notes;
@@ -136,13 +137,14 @@ public final class BatchAssembler {
 
     /** As {@link #flush}, but by shortcuts where there are any. Says whether it made a batch. */
     public boolean pass(FusedShards others) {
+        freshWords = 0;
         boolean batched = false;
         for (int i = 0; i < fresh.size(); i++) {
             Bundle bundle = fresh.get(i);
             bundle.isFresh = false;
             if (!bundle.sentOnce || !takeShortcuts(bundle, others)) {
                 bundle.sentOnce = true;
-                send(bundle, BlockPool.ofThisThread());
+                send(bundle);
                 batched = true;
             }
         }
@@ -155,12 +157,11 @@ public final class BatchAssembler {
         if (pending.isEmpty()) {
             return;
         }
-        begunInTurn = 0;
-        BlockPool buffers = BlockPool.ofThisThread();
+        freshWords = 0;
         for (Bundle bundle : pending) {
             byReceiver[bundle.receiver] = null;
             if (bundle.isFresh || !bundle.shortcuts.isEmpty()) {
-                send(bundle, buffers);
+                send(bundle);
             }
         }
         pending.clear();
@@ -168,28 +169,25 @@ public final class BatchAssembler {
     }
 
     /**
-     * Ends an object's turn. If it has written a lot, to one receiver on another node, that goes to the log while it is in the
-     * cache, and the next object gets the same array to write in. No entry may be open.
+     * Takes an outbox that a turn has written to. A long segment goes to the log at once, while it is in the cache, and the next
+     * turn gets the same block to write in. But not while all that has been written might still take shortcuts.
      */
-    void endTurn(BlockPool buffers) {
-        Outbox only = begunInTurn == 1 ? latest : null;
-        begunInTurn = 0;
-        // A receiver may have moved since it took words by a shortcut, and those must be logged first.
-        if (only != null
-                && only.shortcut == null
-                && only.size() >= LONG_SEGMENT_WORDS
-                && leavesNode(only.receiverShard)) {
-            Bundle bundle = to(only.receiverShard);
-            log(bundle, bundle.segments.removeLast(), buffers);
+    void add(Outbox outbox) {
+        long words = outbox.written() - outbox.position;
+        freshWords += outbox.shortcut == null ? words : 0;
+        if (words >= LONG_SEGMENT_WORDS && freshWords > Shortcut.MOST_WORDS) {
+            logNow(outbox);
+            return;
+        }
+        Bundle bundle = bundleOf(outbox);
+        if (!outbox.isInBundle) {
+            outbox.isInBundle = true;
+            bundle.segments.add(outbox);
         }
     }
 
-    void segment(Outbox outbox) {
-        latest = outbox;
-        begunInTurn++;
-        Bundle bundle = to(outbox.receiverShard);
-        bundle.segments.add(outbox);
-        bundle.cause = tracer.current();
+    void logNow(Outbox outbox) {
+        log(bundleOf(outbox), outbox);
     }
 
     void credit(int senderShard, Channel channel, long limit, long slackNs) {
@@ -241,6 +239,12 @@ public final class BatchAssembler {
         bundle.gifts.add(cell);
     }
 
+    private Bundle bundleOf(Outbox outbox) {
+        Bundle bundle = to(outbox.receiverShard);
+        bundle.cause = tracer.current();
+        return bundle;
+    }
+
     private Bundle to(int receiver) {
         if (receiver >= byReceiver.length) {
             byReceiver = Arrays.copyOf(byReceiver, receiver + 1 + receiver / 2);
@@ -270,27 +274,27 @@ public final class BatchAssembler {
             if (outbox.shortcut == null) {
                 outbox.shortcut = new Shortcut(outbox);
                 bundle.shortcuts = bundle.shortcuts.isEmpty() ? new ArrayList<>() : bundle.shortcuts;
-                bundle.shortcuts.add(outbox.shortcut);
+                bundle.shortcuts.add(outbox);
             }
-            if (!receiver.take(outbox.channel, outbox.shortcut)) {
+            if (!outbox.shortcut.take(outbox, receiver)) {
                 return false;
             }
+            outbox.isInBundle = false;
         }
         bundle.segments.clear();
         bundle.saved++;
         return true;
     }
 
-    private void send(Bundle bundle, BlockPool buffers) {
-        for (Shortcut shortcut : bundle.shortcuts) {
-            bundle.segments.add(shortcut.close());
-        }
+    private void send(Bundle bundle) {
+        bundle.segments.addAll(bundle.shortcuts);
         links.countSaved(bundle.receiver, bundle.saved);
         for (Cell gift : bundle.gifts) {
             batchOf(bundle).add(gift);
         }
         for (Outbox outbox : bundle.segments) {
-            log(bundle, outbox, buffers);
+            outbox.isInBundle = false;
+            log(bundle, outbox);
         }
         boolean onlyNotes = bundle.batch == null;
         List<FutureName> unsettled = end(bundle);
@@ -303,15 +307,19 @@ public final class BatchAssembler {
     }
 
     /** Moves an outbox's words to the link's log. */
-    private void log(Bundle bundle, Outbox outbox, BlockPool buffers) {
-        if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
-            links.send(bundle.receiver, end(bundle));
+    private void log(Bundle bundle, Outbox outbox) {
+        if (outbox.shortcut != null) {
+            Shortcut.close(outbox);
         }
-        if (outbox.size() > 0) {
-            batchOf(bundle).add(outbox);
-            outbox.lastBatch = links.nextBatch(bundle.receiver);
+        for (long block = outbox.detach(), next; block != 0; block = next) {
+            if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
+                links.send(bundle.receiver, end(bundle));
+            }
+            batchOf(bundle).add(outbox, block);
+            outbox.lastBatch = bundle.batchNumber;
+            next = outbox.blocks.next(block);
+            outbox.blocks.free(block);
         }
-        buffers.give(outbox.detach());
     }
 
     private List<FutureName> end(Bundle bundle) {
@@ -325,6 +333,7 @@ public final class BatchAssembler {
     private BatchWriter batchOf(Bundle bundle) {
         if (bundle.batch == null) {
             bundle.batch = new BatchWriter(links.logTo(bundle.receiver), leavesNode(bundle.receiver));
+            bundle.batchNumber = links.nextBatch(bundle.receiver);
         }
         return bundle.batch;
     }

@@ -73,23 +73,28 @@ public final class BatchReceiver {
     }
 
     /** Takes a channel's words by a shortcut, and says whether it could. */
-    boolean take(Channel channel, Shortcut shortcut) {
+    boolean take(
+            Channel channel, long start, long startHash, long endHash, int positions, int[] words, int from, int to) {
         Inbox inbox = channelTable.existingInbox(channel);
-        boolean taken = inbox != null && shortcut.take(inbox);
-        segments += taken ? 1 : 0;
-        return taken;
+        if (inbox == null || inbox.received != start || inbox.hash != startHash) {
+            return false;
+        }
+        inbox.hash = endHash;
+        inbox.takeCopy(words, from, to);
+        segments++;
+        return true;
     }
 
     private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {
         Cell[] cells = channelTable.futures().absorb(in);
         while (in.hasMore()) {
             switch (in.getInt()) {
-                case BatchAssembler.CREDIT -> channelTable.credited(Channel.read(in), in.getLong());
-                case BatchAssembler.HALT -> channelTable.hearHalt(Channel.read(in), in.getLong());
+                case BatchAssembler.CREDIT -> channelTable.sendingEnds().credit(Channel.read(in), in.getLong());
+                case BatchAssembler.HALT -> channelTable.sendingEnds().halted(Channel.read(in), in.getLong());
                 case BatchAssembler.FORGET -> channelTable.hearEnd(CatchUp.Mark.read(in));
                 case BatchAssembler.PIN -> pin(fromShard, in);
                 case BatchAssembler.SIGHTING -> channelTable.futures().hear(ObservedValues.Sighting.read(in));
-                case BatchAssembler.MARK -> channelTable.hear(CatchUp.Mark.read(in));
+                case BatchAssembler.MARK -> channelTable.sendingEnds().hear(CatchUp.Mark.read(in));
                 case BatchAssembler.LEVEL -> channelTable.hearLevel(CatchUp.Mark.read(in));
                 case BatchAssembler.SIGN -> dispatch.receipt(fromShard, in.getInt());
                 case BatchAssembler.RECEIPT -> channelTable.catchUp().hearReceipt(fromShard, in.getInt());

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.Blocks;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
@@ -42,27 +43,34 @@ final class BatchWriter {
         cells().addWanted(gift);
     }
 
-    void add(Outbox outbox) {
-        outbox.closeRun();
-        out.putSigned(outbox.channel.sender());
-        out.putSigned(outbox.channel.receiver());
-        out.putUnsigned(outbox.channel.replies() ? 1 : 0);
+    /** Adds one of an outbox's blocks as a segment, and moves the outbox past it. */
+    void add(Outbox outbox, long block) {
+        Blocks blocks = outbox.blocks;
+        int[] words = blocks.array(block);
+        int from = Blocks.first(block);
+        int to = from + blocks.used(block);
+        int positions = Entry.positionsBetween(words, from, to);
+        out.putSigned(outbox.sender);
+        out.putSigned(outbox.receiver());
+        out.putUnsigned(outbox.replies ? 1 : 0);
         out.putUnsigned(outbox.position);
-        out.putUnsigned(outbox.positions());
+        out.putUnsigned(positions);
         out.putLong(outbox.hash);
-        outbox.hashLeaving();
+        outbox.hash += StreamHash.of(words, from, positions, outbox.position);
+        outbox.position += positions;
         out.putLong(outbox.hash);
-        out.putUnsigned(outbox.mentions());
-        for (int i = 0; i < outbox.mentions(); i++) {
-            out.putUnsigned(cells().add(outbox.mentioned(i)));
+        int mentions = blocks.mentionCount(block);
+        out.putUnsigned(mentions);
+        for (int i = 0; i < mentions; i++) {
+            out.putUnsigned(cells().add(blocks.mentioned(block, i)));
         }
-        out.putUnsigned(outbox.size());
+        out.putUnsigned(to - from);
         int lengthAt = out.size();
         out.putInt(0);
         if (packed) {
-            EntryCodec.pack(outbox.array(), outbox.size(), out);
+            EntryCodec.pack(words, from, to, out);
         } else {
-            EntryCodec.copy(outbox.array(), 0, outbox.size(), out);
+            EntryCodec.copy(words, from, to, out);
         }
         out.setInt(lengthAt, out.size() - lengthAt - Integer.BYTES);
     }

@@ -11,7 +11,8 @@ import java.util.Set;
 
 /** What is known of the channels of senders that have long been held back. It is not checkpointed, but found out again. */
 public final class BlockedChannels {
-    private final ChannelTable channelTable;
+    private final SendTable sends;
+    private final Deliveries deliveries;
     private final Map<Long, Jam> bySender = new HashMap<>();
 
     private static final class Jam {
@@ -23,8 +24,9 @@ public final class BlockedChannels {
         long stuckWords;
     }
 
-    public BlockedChannels(ChannelTable channelTable) {
-        this.channelTable = channelTable;
+    public BlockedChannels(SendTable sends) {
+        this.sends = sends;
+        deliveries = sends.deliveries;
     }
 
     /** Forgets all but these senders, which have not run since the last call, and lists the credit that they lack. */
@@ -35,7 +37,7 @@ public final class BlockedChannels {
             return lacked;
         }
         bySender.values().forEach(jam -> jam.overrun.clear());
-        for (Outbox outbox : channelTable.outboxes()) {
+        for (Outbox outbox : sends.outboxes()) {
             long sender = outbox.channel.sender();
             if (outbox.overrunWords() > 0 && senders.contains(sender)) {
                 bySender.computeIfAbsent(sender, _ -> new Jam()).overrun.add(outbox);
@@ -51,23 +53,23 @@ public final class BlockedChannels {
      */
     public void hearStuck(WaitForEdge.Credit lacked, Outbox heldBy) {
         Jam jam = bySender.get(lacked.sender());
-        Outbox outbox = channelTable.outboxes.get(Channel.requests(lacked.sender(), lacked.object()));
+        Outbox outbox = sends.existingOutbox(Channel.requests(lacked.sender(), lacked.object()));
         if (jam == null || outbox == null || outbox.credit != lacked.limit()) {
             return;
         }
         if (jam.stuck.add(outbox.channel)) {
             jam.stuckWords += outbox.overrunWords();
         }
-        Overdraft overdraft = channelTable.overdraftOf(lacked.sender());
+        Overdraft overdraft = sends.overdraftOf(lacked.sender());
         if (jam.stuck.contains(heldBy.channel) && (overdraft == null || jam.stuckWords > overdraft.allowedWords())) {
             bySender.remove(lacked.sender());
-            channelTable.widen(lacked.sender(), jam.overrun, ExecutionState.LEAST_SLACK_WORDS);
+            sends.widen(lacked.sender(), jam.overrun, ExecutionState.LEAST_SLACK_WORDS);
         }
     }
 
     /** Says whether another receiver than the one that holds a sender back may free it, by giving back some of its overdraft. */
     public boolean mayBeFreedByOthers(long sender) {
-        Overdraft overdraft = channelTable.overdraftOf(sender);
+        Overdraft overdraft = sends.overdraftOf(sender);
         Jam jam = bySender.get(sender);
         return overdraft != null && overdraft.allowedWords() > 0 && (jam == null || jam.overrun.size() > 1);
     }
@@ -77,20 +79,19 @@ public final class BlockedChannels {
     }
 
     public WaitForEdge.Words wordsFor(Channel channel) {
-        Inbox inbox = channelTable.existingInbox(channel);
+
         return new WaitForEdge.Words(
-                channel.sender(), channel.receiver(), channel.replies(), inbox == null ? 0 : inbox.received);
+                channel.sender(), channel.receiver(), channel.replies(), deliveries.received(channel));
     }
 
     /** Says whether this shard has given that credit already. */
     public boolean isOnItsWay(WaitForEdge.Credit credit) {
-        Inbox inbox = channelTable.existingInbox(Channel.requests(credit.sender(), credit.object()));
-        return inbox != null && Math.max(inbox.invited, inbox.creditAt) > credit.limit();
+        return deliveries.hasCreditedBeyond(Channel.requests(credit.sender(), credit.object()), credit.limit());
     }
 
     /** Says whether this shard has sent those words already. */
     public boolean areOnTheirWay(WaitForEdge.Words words) {
-        Outbox outbox = channelTable.outboxes.get(new Channel(words.object(), words.receiver(), words.replies()));
-        return outbox != null && outbox.position + outbox.positions() > words.received();
+        Outbox outbox = sends.existingOutbox(new Channel(words.object(), words.receiver(), words.replies()));
+        return outbox != null && outbox.written() > words.received();
     }
 }

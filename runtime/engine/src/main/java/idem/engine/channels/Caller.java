@@ -7,9 +7,6 @@ public interface Caller {
     /** Makes the future of the request that it is sending, whose receiver may be known to have {@code halted} before it. */
     Cell newFuture(String callee, String method, boolean halted);
 
-    /** Says whether it is the calling thread that is running this object. */
-    boolean isRunningHere();
-
     /** Asks it to stop soon, and not go on until {@code full} has room. */
     void holdBack(Outbox full);
 

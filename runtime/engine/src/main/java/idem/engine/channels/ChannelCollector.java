@@ -18,35 +18,55 @@ import java.util.function.LongPredicate;
  * checkpoint if it has sent nothing there since, even though it was alive then. That lets a chain go without a commit for each link.
  */
 public final class ChannelCollector {
-    private final ChannelTable channelTable;
+    private final SendTable sends;
     private final Links links;
     private final Set<Channel> unreferenced = new HashSet<>();
 
-    public ChannelCollector(ChannelTable channelTable, Links links) {
-        this.channelTable = channelTable;
+    /** An outbox that may be forgotten some day. */
+    static final class Candidate {
+        private final Outbox outbox;
+
+        /** Its position in this incarnation's latest checkpoint, and in its latest committed one, or -1 if it is not there. */
+        private long checkpointedPosition = -1;
+
+        private long committedPosition = -1;
+
+        Candidate(Outbox outbox) {
+            this.outbox = outbox;
+        }
+
+        private boolean isAsCommitted() {
+            return outbox.written() == committedPosition;
+        }
+    }
+
+    public ChannelCollector(SendTable sends, Links links) {
+        this.sends = sends;
         this.links = links;
     }
 
     /** Notes the channels that are done with, just after a checkpoint has marked those with references. */
     public void checkpoint(LongPredicate isAlive) {
         unreferenced.clear();
-        channelTable.overdrafts.keySet().removeIf(sender -> !isAlive.test(sender));
-        for (Outbox outbox : channelTable.outboxes()) {
+        sends.overdrafts.keySet().removeIf(sender -> !isAlive.test(sender));
+        for (Candidate candidate : sends.collectable.values()) {
+            Outbox outbox = candidate.outbox;
             if (ChannelTable.isFromParent(outbox.channel) && !outbox.referenced) {
                 unreferenced.add(outbox.channel);
             }
             outbox.referenced = false;
-            outbox.checkpointedPosition = outbox.position;
+            candidate.checkpointedPosition = outbox.position;
         }
     }
 
     /** Call once that checkpoint is committed and the links are trimmed. */
     public void commit(LongPredicate isAlive) {
-        for (Outbox outbox : List.copyOf(channelTable.outboxes())) {
-            outbox.committedPosition = outbox.checkpointedPosition;
+        for (Candidate candidate : List.copyOf(sends.collectable.values())) {
+            Outbox outbox = candidate.outbox;
+            candidate.committedPosition = candidate.checkpointedPosition;
             long sender = outbox.channel.sender();
             boolean retired = ObjectIds.isChild(sender) && !isAlive.test(sender);
-            if (retired ? isAsCommitted(outbox) : unreferenced.contains(outbox.channel)) {
+            if (retired ? candidate.isAsCommitted() : unreferenced.contains(outbox.channel)) {
                 var _ = forgetIfDurable(outbox);
             }
         }
@@ -56,21 +76,17 @@ public final class ChannelCollector {
     /** Hears that a child has retired, once its last turn has ended. It has spawned so many {@code children}. */
     public void retired(long child, long children) {
         for (long k = 0; k < children; k++) {
-            Outbox outbox = channelTable.outboxes.get(Channel.requests(child, ObjectIds.child(child, k)));
-            if (outbox != null && isAsCommitted(outbox) && forgetIfDurable(outbox)) {
-                channelTable.hurryNotes(outbox);
+            Candidate candidate = sends.collectable.get(Channel.requests(child, ObjectIds.child(child, k)));
+            if (candidate != null && candidate.isAsCommitted() && forgetIfDurable(candidate.outbox)) {
+                sends.hurryNotes(candidate.outbox);
             }
         }
     }
 
-    private static boolean isAsCommitted(Outbox outbox) {
-        return outbox.position == outbox.committedPosition && outbox.size() == 0;
-    }
-
     private boolean forgetIfDurable(Outbox outbox) {
-        boolean durable = channelTable.isLocal(outbox) || links.isDurable(outbox.receiverShard, outbox.lastBatch);
+        boolean durable = sends.isLocal(outbox) || links.isDurable(outbox.receiverShard, outbox.lastBatch);
         if (durable) {
-            channelTable.forget(outbox);
+            sends.forget(outbox);
         }
         return durable;
     }

@@ -1,21 +1,19 @@
 package idem.engine.channels;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.engine.blocks.BlockPool;
+import idem.engine.blocks.Blocks;
 import idem.engine.futures.FutureTable;
 import idem.verifier.program.ObjectIds;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The ends of channels that one shard holds. */
-public final class ChannelTable {
+/** The receiving ends of one shard's channels. */
+public final class ChannelTable implements Deliveries {
     /** Every channel starts with this much credit, so that its sender need not ask. */
     static final int LEAST_WINDOW_WORDS = 8 << 10;
 
@@ -27,19 +25,16 @@ public final class ChannelTable {
     private final int shard;
     private final LongToIntFunction shardOf;
     private final FutureTable futures;
+    private final Blocks blocks;
+    private final Slots<Inbox> rows = new Slots<>();
     private final BatchAssembler dispatch;
     private final long queueBudgetWords;
     private final LongSupplier nanoClock;
 
-    final Map<Channel, Outbox> outboxes = new HashMap<>();
     final Inboxes inboxes = new Inboxes();
     final HeldBatches heldBatches;
     private final CatchUp catchUp;
 
-    /** By sender. Only those that were held back at a stall have one. */
-    final Map<Long, Overdraft> overdrafts = new HashMap<>();
-
-    private final List<Outbox> writtenLocally = new ArrayList<>();
     private BlockPool buffers = BlockPool.ofThisThread();
 
     /** How many words have come, on all channels together. */
@@ -48,15 +43,13 @@ public final class ChannelTable {
     /** About how many of those are still queued. */
     long queuedWords;
 
-    /** What the pages of its objects' spools take. */
-    long spooledBytes;
-
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     long forgottenImbalance;
 
     boolean phaseEnded;
 
     private @Nullable Nursery nursery;
+    private @Nullable Senders sendingEnds;
 
     /** Hears when a parent starts and stops using a child of this shard. */
     public interface Nursery {
@@ -72,6 +65,7 @@ public final class ChannelTable {
             int shard,
             LongToIntFunction shardOf,
             FutureTable futures,
+            Blocks blocks,
             BatchAssembler dispatch,
             long queueBudgetBytes,
             LongSupplier nanoClock) {
@@ -79,28 +73,57 @@ public final class ChannelTable {
         this.shard = shard;
         this.shardOf = shardOf;
         this.futures = futures;
+        this.blocks = blocks;
         this.dispatch = dispatch;
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
         catchUp = new CatchUp(dispatch);
         heldBatches = new HeldBatches(queueBudgetBytes);
     }
 
-    public void tell(Nursery listener) {
+    public void tell(Nursery listener, Senders senders) {
         nursery = listener;
+        sendingEnds = senders;
+    }
+
+    Senders sendingEnds() {
+        return requireNonNull(sendingEnds);
+    }
+
+    @Override
+    public int rowOf(Channel channel) {
+        Inbox inbox = receiving(channel.sender(), channel.receiver(), channel.replies());
+        inbox.row = rows.add(inbox);
+        return inbox.row;
+    }
+
+    @Override
+    public void append(int row, long firstBlock, long lastBlock, long positions) {
+        Inbox inbox = requireNonNull(rows.get(row));
+        for (long block = firstBlock, next; block != 0; block = next) {
+            for (int i = 0; i < blocks.mentionCount(block); i++) {
+                inbox.attach(blocks.mentioned(block, i));
+            }
+            inbox.takeCopy(blocks.array(block), Blocks.first(block), Blocks.first(block) + blocks.used(block));
+            next = blocks.next(block);
+            blocks.free(block);
+        }
+    }
+
+    @Override
+    public long received(Channel channel) {
+        Inbox inbox = inboxes.find(channel);
+        return inbox == null ? 0 : inbox.received;
+    }
+
+    @Override
+    public boolean hasCreditedBeyond(Channel channel, long limit) {
+        Inbox inbox = inboxes.find(channel);
+        return inbox != null && Math.max(inbox.invited, inbox.creditAt) > limit;
     }
 
     /** Must be called whenever the shard may have moved to another thread. */
     public void enterThread() {
         buffers = BlockPool.ofThisThread();
-    }
-
-    public Outbox outbox(Channel channel) {
-        Outbox outbox = outboxes.get(channel);
-        if (outbox == null) {
-            outbox = new Outbox(this, channel, shardOf.applyAsInt(channel.receiver()));
-            outboxes.put(channel, outbox);
-        }
-        return outbox;
     }
 
     public Inbox inbox(Channel channel) {
@@ -125,65 +148,14 @@ public final class ChannelTable {
         return true;
     }
 
-    /** Moves what was written to receivers of this shard. No entry may be open, at either end. */
-    public void deliverLocally() {
-        for (int i = 0; i < writtenLocally.size(); i++) {
-            Outbox outbox = writtenLocally.get(i);
-            if (outbox.localInbox == null) {
-                Channel channel = outbox.channel;
-                outbox.localInbox = receiving(channel.sender(), channel.receiver(), channel.replies());
-            }
-            outbox.localInbox.takeFrom(outbox);
-        }
-        writtenLocally.clear();
-    }
-
-    /** Passes on what an object has written in its turn, or some of it. No entry may be open. */
-    public void endTurn() {
-        deliverLocally();
-        dispatch.endTurn(buffers);
-    }
-
-    /** Lets the senders that are held back overrun their credit further, and by at least {@code words}, unless that is 0. */
-    public void allowSlack(long words) {
-        if (words == 0) {
-            return;
-        }
-        List<Outbox> overrun = outboxes.values().stream()
-                .filter(outbox -> outbox.overrunWords() > 0)
-                .toList();
-        for (Outbox outbox : overrun) {
-            overdrafts.computeIfAbsent(outbox.channel.sender(), _ -> new Overdraft());
-            var _ = outbox.spareWords();
-        }
-        overdrafts.values().forEach(overdraft -> overdraft.widenIfSpent(words, queueBudgetWords));
-        outboxes.values().forEach(outbox -> outbox.credit(0));
-    }
-
-    /** As {@link #allowSlack}, for one sender, which has {@code overrun} the credit of these outboxes. */
-    void widen(long sender, List<Outbox> overrun, long words) {
-        Overdraft overdraft = overdrafts.computeIfAbsent(sender, _ -> new Overdraft());
-        for (Outbox outbox : overrun) {
-            var _ = outbox.spareWords();
-        }
-        overdraft.widenIfSpent(words, queueBudgetWords);
-        overrun.forEach(outbox -> outbox.credit(0));
-    }
-
     public long queuedBytes() {
-        return queuedWords * Integer.BYTES + spooledBytes;
-    }
-
-    public void commit() {
-        overdrafts.values().forEach(Overdraft::commit);
+        return queuedWords * Integer.BYTES;
     }
 
     /** Returns this shard's part of {@link idem.engine.protocol.TerminationCounts#imbalance}. */
     public long imbalance() {
         long sum = forgottenImbalance;
-        for (Outbox outbox : outboxes.values()) {
-            sum += outbox.channel.digest(outbox.position, outbox.hash);
-        }
+
         for (Inbox inbox : inboxes.list()) {
             sum -= inbox.channel.digest(inbox.received, inbox.hash);
         }
@@ -219,14 +191,6 @@ public final class ChannelTable {
         }
     }
 
-    /** An outbox that is behind or ahead has words to show for it, and one that is forgotten a note that says so. */
-    void hear(CatchUp.Mark mark) {
-        Outbox outbox = outboxes.get(mark.channel());
-        if (outbox != null && outbox.position == mark.position()) {
-            dispatch.level(outbox.receiverShard, CatchUp.Mark.of(outbox));
-        }
-    }
-
     void hearLevel(CatchUp.Mark mark) {
         Inbox inbox = inboxes.find(mark.channel());
         if (inbox != null) {
@@ -247,36 +211,17 @@ public final class ChannelTable {
         return inbox;
     }
 
-    /** Drops an outbox that will never be written to or replayed again, and has its inbox dropped too. */
-    void forget(Outbox outbox) {
-        outboxes.remove(outbox.channel);
-        // Its last request may have left the sender held back, and no credit could find it any more.
-        outbox.credit(outbox.position);
-        forgottenImbalance += outbox.channel.digest(outbox.position, outbox.hash);
-        if (outbox.receiverShard == shard) {
-            forgetInbox(outbox.channel);
-        } else {
-            dispatch.forget(outbox.receiverShard, CatchUp.Mark.of(outbox));
-        }
-    }
-
-    /** Has the news that an outbox is forgotten leave without lingering. The run's end waits for a whole chain of those. */
-    void hurryNotes(Outbox forgotten) {
-        if (!isLocal(forgotten)) {
-            dispatch.hurry(forgotten.receiverShard);
-        }
-    }
-
     /** Hears that a sender in another shard has forgotten a channel. */
     void hearEnd(CatchUp.Mark end) {
         Inbox inbox = inboxes.find(end.channel());
         if (inbox != null) {
             catchUp.hearEnd(inbox, end);
-            forgetInbox(end.channel());
+            forget(end.channel());
         }
     }
 
-    private void forgetInbox(Channel channel) {
+    @Override
+    public void forget(Channel channel) {
         Inbox inbox = inboxes.find(channel);
         if (inbox == null) {
             return;
@@ -292,16 +237,12 @@ public final class ChannelTable {
     /** Drops an inbox whose sender has forgotten it. */
     public void drop(Inbox inbox) {
         inboxes.remove(inbox.channel);
+        if (inbox.row >= 0) {
+            rows.remove(inbox.row);
+        }
         queuedWords -= inbox.countedWords;
         inbox.countedWords = 0;
         forgottenImbalance -= inbox.channel.digest(inbox.received, inbox.hash);
-    }
-
-    void credited(Channel channel, long limit) {
-        Outbox outbox = outboxes.get(channel);
-        if (outbox != null) {
-            outbox.credit(limit);
-        }
     }
 
     /** Tells a halted object's sender that nothing more will be served. No checkpoint has that, so it goes with each credit. */
@@ -309,17 +250,10 @@ public final class ChannelTable {
         if (!inbox.channel.isSorted()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
-                hearHalt(inbox.channel, inbox.received);
+                sendingEnds().halted(inbox.channel, inbox.received);
             } else {
                 dispatch.halt(senderShard, inbox.channel, inbox.received);
             }
-        }
-    }
-
-    void hearHalt(Channel channel, long position) {
-        Outbox outbox = outboxes.get(channel);
-        if (outbox != null) {
-            outbox.unservedFrom = Math.min(outbox.unservedFrom, position);
         }
     }
 
@@ -332,7 +266,7 @@ public final class ChannelTable {
         if (!inbox.channel.replies() && !inbox.channel.isSorted()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
-                credited(inbox.channel, consumed + window);
+                sendingEnds().credit(inbox.channel, consumed + window);
             } else {
                 // The last step's words took this long, and the sender can do without this credit until it has sent
                 // more.
@@ -356,22 +290,6 @@ public final class ChannelTable {
         }
     }
 
-    void written(Outbox outbox) {
-        if (outbox.receiverShard == shard) {
-            writtenLocally.add(outbox);
-        } else {
-            dispatch.segment(outbox);
-        }
-    }
-
-    boolean isLocal(Outbox outbox) {
-        return outbox.receiverShard == shard;
-    }
-
-    Collection<Outbox> outboxes() {
-        return outboxes.values();
-    }
-
     BlockPool buffers() {
         return buffers;
     }
@@ -383,16 +301,6 @@ public final class ChannelTable {
     /** Returns how many words a merge may sort at once. */
     int mostSortedWords() {
         return (int) Math.min(queueBudgetWords, BlockPool.LARGEST_WORDS - Entry.NAME_WORDS);
-    }
-
-    /** Returns how far past its credit an object may send at one go, before that is worth a {@link Spool}. */
-    long unspooledWords() {
-        return queueBudgetWords / 4;
-    }
-
-    @Nullable
-    Overdraft overdraftOf(long sender) {
-        return overdrafts.isEmpty() ? null : overdrafts.get(sender);
     }
 
     private boolean isForgottenBySender(Channel channel) {

@@ -3,34 +3,19 @@ package idem.engine.channels;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
-import idem.engine.links.Links;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.WordBuffer;
 import java.util.List;
 
-/** A shard's channels in its checkpoint. Outboxes are flushed first, so only inboxes have words. */
+/** A shard's inboxes in its checkpoint. */
 public final class ChannelTableImage {
     private ChannelTableImage() {}
 
     public static void write(ChannelTable channelTable, CellWriter held, ImageWriter out) {
         channelTable.heldBatches.releaseAll();
         out.writeLong(channelTable.forgottenImbalance);
-        out.writeInt(channelTable.overdrafts.size());
-        channelTable.overdrafts.forEach((sender, overdraft) -> {
-            out.writeLong(sender);
-            overdraft.write(out);
-        });
-        out.writeInt(channelTable.outboxes.size());
-        for (Outbox outbox : channelTable.outboxes.values()) {
-            write(outbox.channel, out);
-            out.writeLong(outbox.position);
-            out.writeLong(outbox.hash);
-            out.writeLong(outbox.credit);
-            out.writeLong(outbox.lastKey);
-            out.writeBoolean(outbox.closed);
-        }
         out.writeInt(channelTable.inboxes.size());
         var queue = new WordBuffer();
         var packed = new ByteSink();
@@ -57,25 +42,9 @@ public final class ChannelTableImage {
         }
     }
 
-    /** Reads into an empty post, once {@code links} has the checkpoint's batches in flight. */
-    public static void read(ChannelTable channelTable, Links links, ImageReader in) {
+    /** Reads into an empty table. */
+    public static void read(ChannelTable channelTable, ImageReader in) {
         channelTable.forgottenImbalance = in.readLong();
-        for (int left = in.readInt(); left > 0; left--) {
-            channelTable
-                    .overdrafts
-                    .computeIfAbsent(in.readLong(), _ -> new Overdraft())
-                    .read(in);
-        }
-        for (int left = in.readInt(); left > 0; left--) {
-            Outbox outbox = channelTable.outbox(readChannel(in));
-            outbox.position = in.readLong();
-            outbox.hash = in.readLong();
-            outbox.credit = in.readLong();
-            outbox.lastKey = in.readLong();
-            outbox.closed = in.readBoolean();
-            outbox.lastBatch = channelTable.isLocal(outbox) ? -1 : links.nextBatch(outbox.receiverShard) - 1;
-            var _ = outbox.spareWords();
-        }
         for (int left = in.readInt(); left > 0; left--) {
             Inbox inbox = channelTable.inbox(readChannel(in));
             inbox.received = in.readLong();

@@ -59,6 +59,11 @@ public final class Entry {
         return header >>> 16 >= LONG;
     }
 
+    /** Returns the header of an entry that is not a run. */
+    static int header(int code, int length) {
+        return length << 16 | code;
+    }
+
     static int runHeader(int method, int stride, boolean carriesFuture) {
         return RUN | (carriesFuture ? CARRIES_FUTURE : 0) | stride << 16 | method;
     }
@@ -127,6 +132,15 @@ public final class Entry {
             return (length - framing(header)) / stride(header);
         }
         return code(header) < REPLY ? 1 : 0;
+    }
+
+    /** Counts the positions that the entries between two indexes take. */
+    static int positionsBetween(int[] words, int from, int to) {
+        int count = to - from;
+        for (int entry = from; entry < to; entry = end(words, entry)) {
+            count -= framing(words[entry]);
+        }
+        return count;
     }
 
     /** Counts the requests in the entries between two indexes. */

@@ -23,18 +23,15 @@ public final class EntryCodec {
 
     private EntryCodec() {}
 
-    /** Packs the first {@code count} words of an array, which are whole entries. */
-    static void pack(int[] words, int count, ByteWriter out) {
-        int packed = 0;
-        for (int entry = 0, end; entry < count; entry = end) {
+    /** Packs the whole entries between two indexes. */
+    static void pack(int[] words, int from, int to, ByteWriter out) {
+        int packed = from;
+        for (int entry = from, end; entry < to; entry = end) {
             int header = words[entry];
             end = Entry.end(words, entry);
             int first = entry + Entry.framing(header);
             int stride = Entry.isRun(header) ? Entry.stride(header) : end - entry;
-            while (!Entry.isRun(header)
-                    && end < count
-                    && words[end] == header
-                    && Entry.end(words, end) == end + stride) {
+            while (!Entry.isRun(header) && end < to && words[end] == header && Entry.end(words, end) == end + stride) {
                 end += stride;
             }
             if (stride <= MOST_STRIDE && end - first >= LEAST_ROWS * stride) {
@@ -43,7 +40,7 @@ public final class EntryCodec {
                 packed = end;
             }
         }
-        copy(words, packed, count, out);
+        copy(words, packed, to, out);
     }
 
     /** Writes words in the same form, but quickly and no smaller. */

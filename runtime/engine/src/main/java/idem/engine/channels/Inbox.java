@@ -78,6 +78,9 @@ public final class Inbox extends WordQueue {
     private int[] rows = BlockPool.NONE;
 
     private int rowWords;
+    /** Its number for a sender in the same shard, or -1. */
+    int row = -1;
+
     private int entryEnd;
     private boolean discarding;
     private @Nullable Runnable waiter;
@@ -248,14 +251,12 @@ public final class Inbox extends WordQueue {
         return delay.onArrival(consumed, received, nowNs);
     }
 
-    /** Takes what an outbox of the same shard has gathered. */
-    void takeFrom(Outbox outbox) {
-        int count = outbox.size();
-        int positions = outbox.positions();
-        for (int i = 0; i < outbox.mentions(); i++) {
-            attach(outbox.mentioned(i));
-        }
-        append(outbox.detach(), count, positions);
+    /** Queues a copy of the whole entries between two indexes. */
+    void takeCopy(int[] entries, int from, int to) {
+        int positions = Entry.positionsBetween(entries, from, to);
+        int[] array = buffers().take(to - from);
+        System.arraycopy(entries, from, array, 0, to - from);
+        append(array, to - from, positions);
         arrived(positions);
     }
 
@@ -284,7 +285,7 @@ public final class Inbox extends WordQueue {
         }
         var piece = new Piece(batch.part(packedAt, packedBytes), length, positions);
         int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(channelTable.buffers()) : BlockPool.NONE;
-        requireHash(startHash + StreamHash.of(array, (int) overlap, start));
+        requireHash(startHash + StreamHash.of(array, 0, (int) overlap, start));
 
         hash = endHash;
         for (int i = 0; i < mentioned.size(); i++) {

@@ -5,34 +5,40 @@ import static java.util.Objects.requireNonNull;
 import idem.api.Future;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
-import idem.engine.blocks.BlockPool;
+import idem.engine.blocks.Blocks;
 import idem.engine.calls.Outlet;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
+import idem.engine.calls.WordWriter;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
-import idem.engine.wire.ByteSource;
-import idem.engine.wire.ByteWriter;
-import idem.engine.wire.WordBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
-import java.util.List;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The sending end of a channel. */
-public final class Outbox extends Outlet {
-    private static final int NO_ENTRY = -1;
+/** The sending end of a channel. Sending changes only its numbers, and so gives the garbage collector no work. */
+public final class Outbox extends BlockChain implements Outlet {
+    private static final int MARK_WORDS = 3;
 
     final Channel channel;
+
+    /** Every segment needs these, and the channel would be one more cache line to fetch. */
+    final long sender;
+
+    private final long receiver;
+    final boolean replies;
+
     final int receiverShard;
-    private final ChannelTable channelTable;
+    private final SendTable sends;
 
     /** The position up to which words have left, and, if they left the shard, their hash. */
     long position;
 
     long hash;
+
+    /** The position up to which words have been written, other than through a cursor that is still open. */
+    private long written;
 
     /** The position up to which the receiver has invited words. */
     long credit = ChannelTable.LEAST_WINDOW_WORDS;
@@ -43,8 +49,8 @@ public final class Outbox extends Outlet {
     /** The receiver has halted before this position. A replay still gets replies to the requests before it. */
     long unservedFrom = Long.MAX_VALUE;
 
-    long lastKey = Long.MIN_VALUE;
-    boolean closed;
+    private long lastKey = Long.MIN_VALUE;
+    private boolean closed;
 
     /** The number of the last batch that carried a segment. */
     long lastBatch = -1;
@@ -52,71 +58,48 @@ public final class Outbox extends Outlet {
     /** Whether the checkpoint being taken has found a reference that writes here. */
     boolean referenced;
 
-    /** Its position in this incarnation's latest checkpoint, and in its latest committed one, or -1 if it is not there. */
-    long checkpointedPosition = -1;
+    /** The row of the receiving end, if that is in this shard and has had words; otherwise -1. */
+    int localRow = -1;
 
-    long committedPosition = -1;
+    /** Whether {@link SendTable} has it among those that the turn has written, and {@link BatchAssembler} among those to log. */
+    boolean isInTurn;
 
-    @Nullable
-    Inbox localInbox;
+    boolean isInBundle;
 
     @Nullable
     Shortcut shortcut;
 
-    private @Nullable Caller caller;
     private @Nullable Protocol protocol;
     private @Nullable Stub stub;
     private String receiverName = "";
     private boolean keyed;
-    private long entryKey;
-    private int entryStart = NO_ENTRY;
-
-    /** Where the run that may still grow starts, and the method and future of its requests. */
-    private int runStart = NO_ENTRY;
-
-    private int runMethod;
-    private @Nullable Object runFuture;
-
-    /** The run may grow up to here with nothing else to see to. It is 0 if there is none. */
-    private int runLimit;
-
-    /** How many of the words that have not left take no position. */
-    private int framing;
-
-    private int expectedWords;
-
-    /** The futures in the words that have not left, with no two neighbours the same. Most often there is only a last. */
-    private @Nullable List<Cell> earlierMentioned;
-
-    private @Nullable Cell lastMentioned;
+    private boolean cursorIsOpen;
+    private boolean entryIsOpen;
     private @Nullable Runnable waiter;
 
-    /** Up to where its sender's {@link Spool} knows of the words that have not left. It is 0 unless they made it full. */
-    private int overrunEnd;
+    /** The position up to which its sender's {@link Spool} knows of the words that have not left. It is 0 unless they made it full. */
+    private long overrunTold;
 
-    /** What it held when its new words began to go to that spool, for as long as they do. */
-    private @Nullable Undiverted undiverted;
+    /** Whether its new words go to that spool. */
+    private boolean diverted;
 
-    private record Undiverted(
-            int end,
-            int framing,
-            @Nullable List<Cell> earlierMentioned,
-            @Nullable Cell lastMentioned) {}
-
-    Outbox(ChannelTable channelTable, Channel channel, int receiverShard) {
-        this.channelTable = channelTable;
+    Outbox(SendTable sends, Channel channel, int receiverShard) {
+        super(sends.blocks);
+        this.sends = sends;
         this.channel = channel;
         this.receiverShard = receiverShard;
+        sender = channel.sender();
+        receiver = channel.receiver();
+        replies = channel.replies();
     }
 
-    /** Returns the reference through which {@code sender} writes here. */
-    public Stub reference(Caller sender, Protocol receiverProtocol, String name) {
+    /** Returns the reference through which its sender writes here. */
+    public Stub reference(Protocol receiverProtocol, String name) {
         if (stub == null) {
-            caller = sender;
             protocol = receiverProtocol;
             receiverName = name;
-            keyed = receiverProtocol.merged() && channel.sender() != channel.receiver();
-            stub = receiverProtocol.newStub(this);
+            keyed = receiverProtocol.merged() && sender != receiver;
+            stub = receiverProtocol.newStub(this, sends);
         }
         return stub;
     }
@@ -131,7 +114,7 @@ public final class Outbox extends Outlet {
 
     @Override
     public long receiver() {
-        return channel.receiver();
+        return receiver;
     }
 
     @Override
@@ -140,77 +123,73 @@ public final class Outbox extends Outlet {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // Another cell of the same name only costs a new run.
-    public int append(int method, int stride, @Nullable Object future, long key) {
-        int at = end;
-        Caller sender = caller;
-        if (method != runMethod
-                || future != runFuture
-                || stride > runLimit - at
-                || key < lastKey
-                || sender == null
-                || !sender.isRunningHere()) {
-            return appendSlowly(method, stride, future, key);
+    public int append(int method, int stride, @Nullable NamedFuture<?> future, long key) {
+        prepareToSend();
+        admit(key);
+        int header = Entry.runHeader(method, stride, future != null);
+        reserve(Entry.framing(header) + stride);
+        int[] words = blocks.array(tail);
+        int first = Blocks.first(tail);
+        if (lastRun == NO_RUN || !isRunOf(words, first + lastRun, header, future)) {
+            openRun(words, header, future);
         }
-        lastKey = key;
-        end = at + stride;
+        int at = first + used;
+        lengthenRun(stride);
+        long allowedWords = Math.max(0, credit - written) + Math.max(0, spareWords());
+        int room = (int) Math.min(capacity - used, sender == receiver ? capacity : allowedWords);
+        Stub.openCursor(requireNonNull(stub), Blocks.pageOf(tail), at + stride, room, method, future, key);
+        cursorIsOpen = true;
+        checkCredit();
         return at;
     }
 
     @Override
-    public void checkKey(long key) {
-        if (entryStart == NO_ENTRY) {
-            entryKey = key;
-        }
-    }
-
-    @Override
-    public void begin(int method) {
-        requireFreeToSend();
-        tellOfOverrun();
-        closeRun();
-        int at = claim(1);
-        words[at] = method;
-        entryStart = at;
+    public WordWriter begin(int method, long key) {
+        return beginEntry(method, key);
     }
 
     @Override
     public void send() {
-        admit();
-        finish();
+        admitEntry();
+        finishEntry();
     }
 
     @Override
     public Future<?> call() {
-        admit();
-        boolean halted = position + entryStart - framing >= unservedFrom;
-        Cell future = requireNonNull(caller).newFuture(receiverName, protocol().methodName(words[entryStart]), halted);
-        putLong(future.number());
-        finish();
+        admitEntry();
+        EntryWriter entry = sends.openEntry();
+        Cell future =
+                sends.caller().newFuture(receiverName, protocol().methodName(entry.code()), written >= unservedFrom);
+        entry.putLong(future.number());
+        finishEntry();
         return future;
     }
 
     @Override
     public void abandon() {
-        end = entryStart;
-        entryStart = NO_ENTRY;
+        closeEntry();
     }
 
     @Override
     public void mark(long key) {
         if (keyed) {
-            begin(Entry.MARK);
-            entryKey = key;
-            putLong(key);
-            send();
+            prepareToSend();
+            admit(key);
+            reserve(MARK_WORDS);
+            int[] words = blocks.array(tail);
+            int at = Blocks.first(tail) + used;
+            words[at] = Entry.header(Entry.MARK, MARK_WORDS - 1);
+            Words.setLong(words, at + 1, key);
+            addEntry(MARK_WORDS);
         }
     }
 
     @Override
     public void close() {
         if (keyed) {
-            begin(Entry.CLOSE);
-            entryKey = lastKey;
+            // The cursor may have a later key.
+            prepareToSend();
+            var _ = beginEntry(Entry.CLOSE, lastKey);
             send();
             closed = true;
         }
@@ -218,24 +197,24 @@ public final class Outbox extends Outlet {
 
     /** Sends the entry that creates the receiver, which is a child. */
     public void spawn(String constructor, WordList argument) {
-        begin(Entry.SPAWN);
-        putString(protocol().type().getName());
-        putString(constructor);
-        putString(receiverName);
-        put(argument);
-        finish();
+        EntryWriter entry = beginEntry(Entry.SPAWN, NO_KEY);
+        entry.putString(protocol().type().getName());
+        entry.putString(constructor);
+        entry.putString(receiverName);
+        entry.put(argument);
+        finishEntry();
     }
 
     public void reply(long number, WordList value) {
-        begin(Entry.REPLY);
-        putLong(number);
-        put(value);
+        EntryWriter entry = beginEntry(Entry.REPLY, NO_KEY);
+        entry.putLong(number);
+        entry.put(value);
         for (NamedFuture<?> nested : value.futures()) {
-            putLong(nested.caller());
-            putLong(nested.number());
+            entry.putLong(nested.caller());
+            entry.putLong(nested.number());
         }
-        putInt(value.futures().size());
-        finish();
+        entry.putInt(value.futures().size());
+        finishEntry();
     }
 
     /** Says whether the sender is past its credit, and its overdraft. Replies and calls to itself never are. */
@@ -246,22 +225,27 @@ public final class Outbox extends Outlet {
     /** Runs {@code action} when there is more credit, here or in the overdraft. It may run twice. */
     public void whenCredited(Runnable action) {
         waiter = action;
-        Overdraft overdraft = channelTable.overdraftOf(channel.sender());
+        Overdraft overdraft = sends.overdraftOf(sender);
         if (overdraft != null) {
             overdraft.whenRaised(action);
         }
     }
 
-    /** Returns how far past its credit the sender has written. */
+    /** Returns the position up to which the sender has written. */
+    long written() {
+        return cursorIsOpen ? written + wordsOfCursor() : written;
+    }
+
+    /** Returns how far past its credit that is. */
     long overrunWords() {
-        long words = position + positions() - credit;
-        return words <= 0 || channel.replies() || channel.sender() == channel.receiver() ? 0 : words;
+        long words = written() - credit;
+        return words <= 0 || replies || sender == receiver ? 0 : words;
     }
 
     /** Brings the sender's overdraft up to date with this channel, and returns what is left of it. */
     long spareWords() {
         long overrunWords = overrunWords();
-        Overdraft overdraft = channelTable.overdraftOf(channel.sender());
+        Overdraft overdraft = sends.overdraftOf(sender);
         if (overdraft == null) {
             return -overrunWords;
         }
@@ -281,250 +265,188 @@ public final class Outbox extends Outlet {
         }
     }
 
-    int size() {
-        return end;
-    }
-
-    /** Counts the positions that the words which have not left take. */
-    int positions() {
-        return end - framing;
-    }
-
-    /** Counts the futures in those words. */
-    int mentions() {
-        return (earlierMentioned == null ? 0 : earlierMentioned.size()) + (lastMentioned == null ? 0 : 1);
-    }
-
-    Cell mentioned(int index) {
-        return earlierMentioned != null && index < earlierMentioned.size()
-                ? earlierMentioned.get(index)
-                : requireNonNull(lastMentioned);
-    }
-
-    /** Gives the last run its length, after which {@link #array} holds whole entries. */
-    void closeRun() {
-        if (runStart != NO_ENTRY) {
-            words[runStart + 1] = end - runStart - 2;
-            runStart = NO_ENTRY;
-            runLimit = 0;
-            runFuture = null;
+    /** Takes in what the stub has written by itself, and has it ask before it writes more. */
+    void closeCursor() {
+        if (cursorIsOpen) {
+            cursorIsOpen = false;
+            lengthenRun(wordsOfCursor());
+            lastKey = Stub.closeCursor(requireNonNull(stub));
         }
     }
 
-    /** Adds to the hash the words that are about to leave the shard, which must be whole entries. */
-    void hashLeaving() {
-        hash += StreamHash.of(words, positions(), position);
-    }
-
-    /** Gives up the array, whose words have now left. */
-    int[] detach() {
-        if (undiverted != null) {
+    /** Gives up its chain of blocks, and returns the first. The caller moves {@link #position} past them. */
+    long detach() {
+        if (diverted) {
             throw new IllegalStateException("requests would overtake those that were spooled");
         }
-        closeRun();
-        overrunEnd = 0;
-        int[] array = words;
-        position += positions();
-        framing = 0;
-        expectedWords = Math.min(end, ChannelTable.LEAST_WINDOW_WORDS);
-        words = BlockPool.NONE;
-        end = 0;
-        earlierMentioned = null;
-        lastMentioned = null;
-        return array;
+        overrunTold = 0;
+        return takeBlocks();
     }
 
-    /** Goes back to an earlier position and hash, and puts the entries that have left since before those that have not. */
-    void rewind(long start, long startHash, WordBuffer entries) {
-        closeRun();
-        int[] array = channelTable.buffers().take(entries.size() + end);
-        System.arraycopy(entries.array(), 0, array, 0, entries.size());
-        System.arraycopy(words, 0, array, entries.size(), end);
-        channelTable.buffers().give(words);
-        words = array;
-        end += entries.size();
-        framing += entries.size() - (int) (position - start);
-        position = start;
-        hash = startHash;
+    /** Notes that a future is being put in a message, and returns its cell. */
+    Cell escape(NamedFuture<?> future) {
+        var cell = (Cell) future;
+        sends.futures().escape(cell);
+        return cell;
     }
 
-    /** Keeps the words that are written from now on apart from those before, for {@link #spool}. Says whether that is new. */
+    /** Passes on what it has, and keeps the words that are written from now on for its sender's spool. Says whether that is new. */
     boolean divert() {
-        if (undiverted != null) {
+        if (diverted) {
             return false;
         }
-        closeRun();
-        undiverted = new Undiverted(end, framing, earlierMentioned, lastMentioned);
-        earlierMentioned = null;
-        lastMentioned = null;
+        sends.passOnNow(this);
+        overrunTold = written;
+        diverted = true;
         return true;
     }
 
     /** An entry is open only if one of its arguments is sending elsewhere while it is being encoded. */
     boolean hasWordsToSpool() {
-        return end > requireNonNull(undiverted).end && entryStart == NO_ENTRY;
+        return written > position && !entryIsOpen;
     }
 
-    /** Moves the diverted words to a page, and the futures in them to its list. */
-    void spool(ByteWriter page, List<Cell> futures) {
-        Undiverted kept = requireNonNull(undiverted);
-        closeRun();
-        page.putUnsigned(end - kept.end);
-        page.putUnsigned(framing - kept.framing);
-        page.putUnsigned(mentions());
-        EntryCodec.pack(Arrays.copyOfRange(words, kept.end, end), end - kept.end, page);
-        for (int i = 0; i < mentions(); i++) {
-            futures.add(mentioned(i));
-        }
-        end = kept.end;
-        overrunEnd = end;
-        framing = kept.framing;
-        earlierMentioned = null;
-        lastMentioned = null;
+    /** Gives up the diverted words as if they had never been written, and returns the first of their blocks. */
+    long takeDiverted() {
+        closeCursor();
+        written = position;
+        overrunTold = position;
+        return takeBlocks();
     }
 
     /** Call once all the diverted words have been spooled. */
     void endDiversion() {
-        Undiverted kept = requireNonNull(undiverted);
-        earlierMentioned = kept.earlierMentioned;
-        lastMentioned = kept.lastMentioned;
-        undiverted = null;
+        diverted = false;
     }
 
-    /** Appends what {@link #spool} took. */
-    void unspool(ByteSource page, Iterator<Cell> futures) {
-        closeRun();
-        int count = Math.toIntExact(page.unsigned());
-        int at = claim(count);
-        framing += Math.toIntExact(page.unsigned());
-        for (long left = page.unsigned(); left > 0; left--) {
-            attach(futures.next());
-        }
-        EntryCodec.unpack(page, words, at, at + count);
+    /** Takes over a block of entries that were spooled. */
+    void unspool(long block) {
+        closeCursor();
+        sends.joinTurn(this);
+        var _ = closeTail();
+        tail = block;
+        used = blocks.used(block);
+        capacity = blocks.capacity(block);
+        written += Entry.positionsBetween(blocks.array(block), Blocks.first(block), Blocks.first(block) + used);
     }
 
-    @Override
-    protected void makeRoom(int more) {
-        if (words.length == 0) {
-            words = channelTable.buffers().take(Math.max(more, expectedWords));
-            channelTable.written(this);
-            if (caller != null && channel.sender() == channel.receiver()) {
-                caller.calledItself();
-            }
-        } else {
-            words = channelTable.buffers().exchange(words, 0, end, endAfter(more));
+    /** All its words must have left. */
+    void write(ImageWriter out) {
+        if (written() != position) {
+            throw new InternalError((written() - position) + " words of " + channel + " were written, and never left");
         }
+        out.writeLong(position);
+        out.writeLong(hash);
+        out.writeLong(credit);
+        out.writeLong(lastKey);
+        out.writeBoolean(closed);
     }
 
-    @Override
-    @SuppressWarnings("ReferenceEquality") // This only skips work, and must cost next to nothing.
-    protected void attach(NamedFuture<?> future) {
-        if (future == lastMentioned) {
-            return;
-        }
-        if (lastMentioned != null) {
-            earlierMentioned = earlierMentioned == null ? new ArrayList<>() : earlierMentioned;
-            earlierMentioned.add(lastMentioned);
-        }
-        lastMentioned = (Cell) future;
-        channelTable.futures().escape(lastMentioned);
+    void read(ImageReader in) {
+        position = in.readLong();
+        written = position;
+        hash = in.readLong();
+        credit = in.readLong();
+        lastKey = in.readLong();
+        closed = in.readBoolean();
+        var _ = spareWords();
     }
 
-    @SuppressWarnings("ReferenceEquality") // As in append.
-    private int appendSlowly(int method, int stride, @Nullable Object future, long key) {
-        if (future != this && !(future instanceof NamedFuture<?> named && Words.isBrief(named))) {
-            return -1;
-        }
-        requireFreeToSend();
-        tellOfOverrun();
-        if (keyed && (key < lastKey || closed)) {
-            throw refusal(key);
-        }
-        lastKey = key;
-        if (method != runMethod || future != runFuture) {
-            openRun(method, stride, future);
-        }
-        int at = claim(stride);
-        long creditWords = Math.max(0, credit - position - positions());
-        runLimit = (int) Math.min(words.length, end + creditWords + Math.max(0, spareWords()));
-        checkCredit();
-        return at;
-    }
-
-    private void openRun(int method, int stride, Object future) {
-        closeRun();
-        int header = Entry.runHeader(method, stride, future instanceof NamedFuture<?>);
-        int start = claim(2);
-        words[start] = header;
-        if (future instanceof NamedFuture<?> named) {
-            putFuture(named);
-        }
-        framing += end - start;
-        runStart = start;
-        runMethod = method;
-        runFuture = future;
-    }
-
-    private void requireFreeToSend() {
-        if (caller != null && !caller.isRunningHere()) {
+    private void prepareToSend() {
+        if (!sends.isRunningHere(sender)) {
             throw Misuse.foreignReference(receiverName);
         }
-        if (entryStart != NO_ENTRY) {
+        if (entryIsOpen) {
             // Only a collection that is the program's own code can send while it is being encoded.
             throw Misuse.notAValue();
         }
-    }
-
-    private void tellOfOverrun() {
-        if (overrunEnd > 0) {
-            int newWords = end - overrunEnd;
-            overrunEnd = end;
-            requireNonNull(caller).spool().overrun(this, newWords);
+        closeCursor();
+        if (overrunTold > 0) {
+            long newWords = written - overrunTold;
+            overrunTold = written;
+            sends.caller().spool().overrun(this, newWords);
         }
+        sends.joinTurn(this);
     }
 
-    private void put(WordList values) {
-        int at = claim(values.size());
-        System.arraycopy(values.array(), 0, words, at, values.size());
-        values.futures().forEach(this::attach);
+    private static boolean isRunOf(int[] words, int run, int header, @Nullable NamedFuture<?> future) {
+        return words[run] == header
+                && (future == null
+                        || (words[run + 2] == Words.briefTag(future) && words[run + 3] == Words.briefNumber(future)));
     }
 
-    private void admit() {
-        if (keyed) {
-            if (entryKey < lastKey || closed) {
-                abandon();
-                throw refusal(entryKey);
-            }
-            lastKey = entryKey;
+    private void openRun(int[] words, int header, @Nullable NamedFuture<?> future) {
+        int at = Blocks.first(tail) + used;
+        words[at] = header;
+        words[at + 1] = Entry.framing(header) - 2;
+        if (future != null) {
+            words[at + 2] = Words.briefTag(future);
+            words[at + 3] = Words.briefNumber(future);
+            blocks.mention(tail, escape(future));
         }
+        lastRun = used;
+        used += Entry.framing(header);
     }
 
-    private RuntimeException refusal(long key) {
-        return closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, key);
+    private void lengthenRun(int words) {
+        blocks.array(tail)[Blocks.first(tail) + lastRun + 1] += words;
+        used += words;
+        written += words;
     }
 
-    private void finish() {
-        int start = entryStart;
-        int length = end - start - 1;
-        entryStart = NO_ENTRY;
-        if (length >= Entry.LONG) {
-            insertLength(start, length);
-            length = Entry.LONG;
+    private int wordsOfCursor() {
+        return Stub.cursorOf(requireNonNull(stub)) - Blocks.first(tail) - used;
+    }
+
+    private EntryWriter beginEntry(int code, long key) {
+        prepareToSend();
+        EntryWriter entry = sends.pushEntry();
+        entry.begin(this, code, key);
+        entryIsOpen = true;
+        return entry;
+    }
+
+    private void admitEntry() {
+        long key = sends.openEntry().key();
+        if (refuses(key)) {
+            closeEntry();
         }
-        words[start] |= length << 16;
+        admit(key);
+    }
+
+    private void finishEntry() {
+        int words = sends.openEntry().finish();
+        closeEntry();
+        addEntry(words);
+    }
+
+    private void closeEntry() {
+        entryIsOpen = false;
+        sends.popEntry();
+    }
+
+    private void addEntry(int words) {
+        lastRun = NO_RUN;
+        used += words;
+        written += words;
         checkCredit();
     }
 
-    private void insertLength(int start, int length) {
-        var _ = claim(1);
-        System.arraycopy(words, start + 1, words, start + 2, length);
-        words[start + 1] = length;
+    private boolean refuses(long key) {
+        return keyed && (key < lastKey || closed);
+    }
+
+    private void admit(long key) {
+        if (refuses(key)) {
+            throw closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, key);
+        }
+        lastKey = key;
     }
 
     private void checkCredit() {
-        if (isFull()) {
-            overrunEnd = overrunEnd == 0 ? end : overrunEnd;
-            requireNonNull(caller).holdBack(this);
+        if (written > credit && isFull()) {
+            overrunTold = overrunTold == 0 ? written : overrunTold;
+            sends.caller().holdBack(this);
         }
     }
 }

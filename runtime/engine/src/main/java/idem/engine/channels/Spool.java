@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.blocks.Blocks;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
@@ -12,6 +13,7 @@ import idem.engine.wire.Deflation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * words while another, which waits for that one, is offered much later ones.
  *
  * <pre>
- * page = deflated: (count of words, how many take no position, count of futures, the words as EntryCodec packs them)*
+ * page = deflated: for each outbox, block* | 0
+ * block = count of words, count of futures, the words as EntryCodec packs them
  * </pre>
  */
 public final class Spool {
@@ -35,7 +38,7 @@ public final class Spool {
 
     private static final int SAMPLE_BYTES = 16 << 10;
 
-    private final ChannelTable channelTable;
+    private final SendTable sends;
     private final long sender;
     private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
 
@@ -52,19 +55,19 @@ public final class Spool {
 
     private record Page(List<Outbox> outboxes, List<Cell> mentioned, Sealed words) {}
 
-    public Spool(ChannelTable channelTable, long sender) {
-        this.channelTable = channelTable;
+    public Spool(SendTable sends, long sender) {
+        this.sends = sends;
         this.sender = sender;
     }
 
     /** Hears that an outbox which is full has gained so many words, and is about to begin another entry. */
-    void overrun(Outbox outbox, int words) {
+    void overrun(Outbox outbox, long words) {
         if (sealed) {
             throw new IllegalStateException("a request would overtake those that were spooled");
         }
         newWords += words;
         if (outboxes.isEmpty()) {
-            if (newWords < Math.max(PAGE_WORDS, channelTable.unspooledWords())) {
+            if (newWords < Math.max(PAGE_WORDS, sends.unspooledWords())) {
                 return;
             }
             newWords = 0;
@@ -100,10 +103,10 @@ public final class Spool {
         if (page == null) {
             return false;
         }
-        channelTable.spooledBytes -= page.words.bytes().length;
+        sends.spooledBytes -= page.words.bytes().length;
         var in = new ByteSource(Deflation.inflate(page.words.bytes(), sample));
         var mentioned = page.mentioned.iterator();
-        page.outboxes.forEach(outbox -> outbox.unspool(in, mentioned));
+        page.outboxes.forEach(outbox -> unpack(in, mentioned, outbox));
         outboxes = new ArrayList<>(page.outboxes);
         return true;
     }
@@ -117,12 +120,12 @@ public final class Spool {
         }
     }
 
-    public static @Nullable Spool read(ChannelTable channelTable, long sender, ImageReader in) {
+    public static @Nullable Spool read(SendTable sends, long sender, ImageReader in) {
         int count = in.readInt();
         if (count == 0) {
             return null;
         }
-        var spool = new Spool(channelTable, sender);
+        var spool = new Spool(sends, sender);
         spool.sealed = true;
         spool.sample = in.readBytes();
         for (int left = count; left > 0; left--) {
@@ -137,7 +140,7 @@ public final class Spool {
         if (!written.isEmpty()) {
             var out = new ByteSink();
             List<Cell> mentioned = new ArrayList<>(0);
-            written.forEach(outbox -> outbox.spool(out, mentioned));
+            written.forEach(outbox -> pack(outbox.takeDiverted(), out, mentioned));
             byte[] bytes = out.toArray();
             if (pages.isEmpty()) {
                 sample = Arrays.copyOf(bytes, Math.min(bytes.length, SAMPLE_BYTES));
@@ -146,9 +149,39 @@ public final class Spool {
         }
     }
 
+    /** Moves a chain of blocks to a page, and the futures in them to its list. */
+    private void pack(long firstBlock, ByteSink page, List<Cell> futures) {
+        Blocks blocks = sends.blocks;
+        for (long block = firstBlock, next; block != 0; block = next) {
+            page.putUnsigned(blocks.used(block));
+            page.putUnsigned(blocks.mentionCount(block));
+            EntryCodec.pack(blocks.array(block), Blocks.first(block), Blocks.first(block) + blocks.used(block), page);
+            for (int i = 0; i < blocks.mentionCount(block); i++) {
+                futures.add(blocks.mentioned(block, i));
+            }
+            next = blocks.next(block);
+            blocks.free(block);
+        }
+        page.putUnsigned(0);
+    }
+
+    /** Gives an outbox what {@link #pack} took. */
+    private void unpack(ByteSource page, Iterator<Cell> futures, Outbox outbox) {
+        Blocks blocks = sends.blocks;
+        for (int words; (words = Math.toIntExact(page.unsigned())) > 0; ) {
+            long block = blocks.allocate(words);
+            blocks.setUsed(block, words);
+            for (long left = page.unsigned(); left > 0; left--) {
+                blocks.mention(block, futures.next());
+            }
+            EntryCodec.unpack(page, blocks.array(block), Blocks.first(block), Blocks.first(block) + words);
+            outbox.unspool(block);
+        }
+    }
+
     private void add(Page page) {
         pages.addLast(page);
-        channelTable.spooledBytes += page.words.bytes().length;
+        sends.spooledBytes += page.words.bytes().length;
     }
 
     private static void write(Page page, CellWriter held, ImageWriter out) {
@@ -169,11 +202,11 @@ public final class Spool {
     private void readPage(ImageReader in) {
         List<Outbox> written = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            written.add(channelTable.outbox(Channel.requests(sender, in.readLong())));
+            written.add(sends.outbox(Channel.requests(sender, in.readLong())));
         }
         List<Cell> mentioned = new ArrayList<>(0);
         for (int left = in.readInt(); left > 0; left--) {
-            mentioned.add(channelTable.futures().named(new FutureName(in.readLong(), in.readLong())));
+            mentioned.add(sends.futures().named(new FutureName(in.readLong(), in.readLong())));
         }
         add(new Page(written, mentioned, in.readSealed()));
     }

@@ -16,10 +16,10 @@ final class StreamHash {
 
     private StreamHash() {}
 
-    /** Hashes the first so many {@code positions} of the entries in an array, which start at {@code position}. */
-    static long of(int[] words, int positions, long position) {
+    /** Hashes the first so many {@code positions} of the entries from index {@code first} on, which start at {@code position}. */
+    static long of(int[] words, int first, int positions, long position) {
         long sum = 0;
-        for (int entry = 0, done = 0; done < positions; ) {
+        for (int entry = first, done = 0; done < positions; ) {
             int header = words[entry];
             int from = entry + Entry.framing(header);
             long salt = Entry.isRun(header) ? saltOf(words, entry) : 0;

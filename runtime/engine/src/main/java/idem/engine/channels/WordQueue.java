@@ -147,7 +147,7 @@ abstract class WordQueue extends WordReader {
 
     private static int drain(WordBuffer scratch, ByteSink out) {
         int count = scratch.size();
-        EntryCodec.pack(scratch.array(), count, out);
+        EntryCodec.pack(scratch.array(), 0, count, out);
         scratch.clear();
         return count;
     }

@@ -29,6 +29,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     private static final long[] NO_COUNTS = {};
 
     final long id;
+
+    /** Its number in its shard. */
+    int slot;
+
     private final Population population;
     final Tracker tracker = new Tracker();
 
@@ -110,12 +114,6 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     /** Whether it must stop serving a run after this request. */
     boolean interrupted;
 
-    /**
-     * The id of the thread that is giving it a turn, or 0. Others may read a stale value, but never one that names them.
-     * Storing the thread itself would give the garbage collector work at every turn.
-     */
-    long runnerId;
-
     ActiveObject(long id, Inbox[] inboxes, Population population) {
         this.id = id;
         this.inboxes = inboxes;
@@ -146,11 +144,6 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     }
 
     @Override
-    public boolean isRunningHere() {
-        return runnerId == Thread.currentThread().threadId();
-    }
-
-    @Override
     public void holdBack(Outbox full) {
         heldBy = full;
         interrupted = true;
@@ -160,7 +153,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Override
     public Spool spool() {
         if (spool == null) {
-            spool = new Spool(population.post(), id);
+            spool = new Spool(population.sends(), id);
         }
         return spool;
     }

@@ -9,6 +9,9 @@ import idem.engine.channels.ChannelCollector;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
+import idem.engine.channels.SendTable;
+import idem.engine.channels.Slots;
+import idem.engine.channels.Turns;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.PartImages;
@@ -30,15 +33,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one shard, and the queue of those that may be able to move. */
-public final class Population implements ChannelTable.Nursery {
+public final class Population implements ChannelTable.Nursery, Turns {
     private static final int OBJECTS_ASKED_FOR_PHASE = 4;
 
     private final LoadedProgram program;
     private final ChannelTable channelTable;
+    private final SendTable sends;
     private final ChannelCollector sweeper;
     private final FutureTable futures;
     private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
+    private final Slots<ActiveObject> slots = new Slots<>();
     private final ArrayDeque<ActiveObject> turns = new ArrayDeque<>();
 
     /**
@@ -61,12 +66,14 @@ public final class Population implements ChannelTable.Nursery {
     public Population(
             LoadedProgram program,
             ChannelTable channelTable,
+            SendTable sends,
             ChannelCollector sweeper,
             FutureTable futures,
             Tracer tracer,
             long queueBytes) {
         this.program = program;
         this.channelTable = channelTable;
+        this.sends = sends;
         this.sweeper = sweeper;
         this.futures = futures;
         this.tracer = tracer;
@@ -80,6 +87,7 @@ public final class Population implements ChannelTable.Nursery {
         childMemory.conceived();
         var object = new ActiveObject(child, new Inbox[] {fromParent}, this);
         objects.put(child, object);
+        object.slot = slots.add(object);
         tracer.woke(object);
         object.queued = true;
         unborn.addLast(object);
@@ -99,6 +107,14 @@ public final class Population implements ChannelTable.Nursery {
     public boolean isReleased(long child) {
         ActiveObject object = objects.get(child);
         return object == null || object.released;
+    }
+
+    @Override
+    public void wake(int slot) {
+        ActiveObject object = slots.get(slot);
+        if (object != null) {
+            object.run();
+        }
     }
 
     /** Notes that a task has ended with this reply, which is a failure. */
@@ -180,6 +196,7 @@ public final class Population implements ChannelTable.Nursery {
         }
         var object = new ActiveObject(id, inboxes, this);
         objects.put(id, object);
+        object.slot = slots.add(object);
         wake(object);
         object.name = program.isWired(id) ? program.nameOf(id) : "";
         object.fromWiring = channelTable.existingInbox(Channel.requests(ObjectIds.WIRING, id));
@@ -201,6 +218,7 @@ public final class Population implements ChannelTable.Nursery {
         if (objects.remove(child.id) != null) {
             retired = retired.plus(Children.of(child.id, child.served, child.history));
             channelTable.drop(child.inboxes[0]);
+            slots.remove(child.slot);
             child.state = null;
         }
     }
@@ -278,6 +296,10 @@ public final class Population implements ChannelTable.Nursery {
 
     ChannelTable post() {
         return channelTable;
+    }
+
+    SendTable sends() {
+        return sends;
     }
 
     Tracer tracer() {

@@ -60,7 +60,7 @@ public final class PopulationImage {
             ActiveObject object = population.add(in.readLong(), in.readLongs());
             services.enter(object);
             readCounters(population, object, in);
-            object.spool = Spool.read(population.post(), object.id, in);
+            object.spool = Spool.read(population.sends(), object.id, in);
             readHeap(object, externals, in);
         }
     }

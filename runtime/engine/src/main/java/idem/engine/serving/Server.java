@@ -12,6 +12,7 @@ import idem.engine.calls.Words;
 import idem.engine.channels.Channel;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
 import idem.verifier.heap.RawFields;
@@ -45,6 +46,7 @@ public final class Server {
 
     private final Population population;
     private final ChannelTable channelTable;
+    private final SendTable sends;
     private final Services services;
     private final BooleanSupplier sliceOver;
     private final RunServer runs;
@@ -72,6 +74,7 @@ public final class Server {
         this.services = services;
         this.sliceOver = sliceOver;
         channelTable = population.post();
+        sends = population.sends();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
         roundTrip = roundTrips ? new RoundTrip(population.program().statics()) : null;
     }
@@ -95,10 +98,9 @@ public final class Server {
                     break;
                 }
                 services.enter(object);
-                object.runnerId = Thread.currentThread().threadId();
+                sends.beginTurn(object, object.id);
                 turn(object);
-                object.runnerId = 0;
-                channelTable.endTurn();
+                sends.endTurn();
                 if (ObjectIds.isChild(object.id) && object.suspended == null) {
                     population.rested(object);
                 }
@@ -181,7 +183,7 @@ public final class Server {
     private boolean serveNext(ActiveObject object) {
         Inbox inbox;
         try {
-            inbox = ServicePolicies.next(object, channelTable);
+            inbox = ServicePolicies.next(object, channelTable, sends);
         } catch (Throwable thrown) {
             halt(object, betweenRequests(object, "nextSender"), thrown);
             return false;
@@ -252,7 +254,7 @@ public final class Server {
 
     private boolean carryOn(ActiveObject object, Suspended request) {
         if (request.reason() == Suspended.Reason.SERVE) {
-            channelTable.deliverLocally();
+            sends.deliverLocally();
             Inbox inbox = ServicePolicies.from(object, request.awaitedSender(), channelTable);
             if (!isReady(inbox, object)) {
                 return false;
@@ -379,7 +381,7 @@ public final class Server {
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
         object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
-        channelTable.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+        sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }
 
     private ThrowSite siteOf(ActiveObject object, long number, int method, long sender) {

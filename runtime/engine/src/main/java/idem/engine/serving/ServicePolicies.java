@@ -5,6 +5,7 @@ import idem.api.Sender;
 import idem.engine.channels.Channel;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.SendTable;
 import idem.engine.frames.ContinuationContext;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,9 @@ final class ServicePolicies {
      * Returns the inbox that an object between requests must serve or wait for, or null if it will never serve again.
      * It throws what the program's {@code nextSender} throws.
      */
-    static @Nullable Inbox next(ActiveObject object, ChannelTable channelTable) {
+    static @Nullable Inbox next(ActiveObject object, ChannelTable channelTable, SendTable sends) {
         if (object.fromWiring != null || object.fromSelf != null) {
-            Inbox own = object.chosen == ActiveObject.NOT_CHOSEN ? wiringOrSelf(object, channelTable) : null;
+            Inbox own = object.chosen == ActiveObject.NOT_CHOSEN ? wiringOrSelf(object, sends) : null;
             if (own != null) {
                 return own;
             }
@@ -33,7 +34,7 @@ final class ServicePolicies {
             if (object.chosen == ActiveObject.NOT_CHOSEN) {
                 object.chosen = ask(selective);
                 var _ = object.sealSpool();
-                channelTable.deliverLocally();
+                sends.deliverLocally();
             }
             return from(object, object.chosen, channelTable);
         }
@@ -52,7 +53,7 @@ final class ServicePolicies {
         return sender < 0 ? null : channelTable.existingInbox(Channel.requests(sender, object.id));
     }
 
-    private static @Nullable Inbox wiringOrSelf(ActiveObject object, ChannelTable channelTable) {
+    private static @Nullable Inbox wiringOrSelf(ActiveObject object, SendTable sends) {
         if (object.fromWiring != null) {
             if (!object.fromWiring.isEmpty()) {
                 return object.fromWiring;
@@ -62,7 +63,7 @@ final class ServicePolicies {
         if (object.fromSelf == null) {
             return null;
         }
-        channelTable.deliverLocally();
+        sends.deliverLocally();
         return object.fromSelf.isEmpty() ? null : object.fromSelf;
     }
 

@@ -206,7 +206,7 @@ public final class Services extends Activity {
         if (receiver == holder.id) {
             holder.fromSelf = population.post().inbox(channel);
         }
-        return population.post().outbox(channel).reference(holder, protocol, name);
+        return population.sends().outbox(channel).reference(protocol, name);
     }
 
     WordList encode(@Nullable Object value) {

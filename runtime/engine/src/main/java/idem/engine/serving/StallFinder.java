@@ -38,7 +38,7 @@ public final class StallFinder {
         this.shard = shard;
         this.population = population;
         this.toShard = toShard;
-        blockedChannels = new BlockedChannels(population.post());
+        blockedChannels = new BlockedChannels(population.sends());
     }
 
     public void commit() {

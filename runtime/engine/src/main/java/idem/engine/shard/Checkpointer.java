@@ -121,7 +121,7 @@ final class Checkpointer {
                 slices.activity(),
                 parts.population.awake() + parts.tasks.size() + parts.results.beingSaved(),
                 parts.population.held(),
-                parts.post.imbalance(),
+                parts.sends.imbalance() + parts.post.imbalance(),
                 parts.results.published(),
                 parts.results.withholding(),
                 replays.hasAgreed() ? 0 : 1);

@@ -112,7 +112,7 @@ public final class Shard {
             checkpointer.endEpoch(next.committed());
             parts.links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
-                parts.post.allowSlack(next.slackWords());
+                parts.sends.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
@@ -338,7 +338,7 @@ public final class Shard {
 
     /** Estimates the memory of the requests that wait to be served. */
     public long queuedBytes() {
-        return parts.post.queuedBytes();
+        return parts.post.queuedBytes() + parts.sends.spooledBytes();
     }
 
     /** Counts the large layers that are in memory until they have been stored. */
@@ -392,7 +392,7 @@ public final class Shard {
     }
 
     private void begin() {
-        parts.post.allowSlack(standing.slackWords());
+        parts.sends.allowSlack(standing.slackWords());
         enter();
         parts.meter.start(slices.enteredNs());
     }

@@ -60,6 +60,7 @@ final class ShardImage {
     private record ObjectsPart(ShardParts parts) implements CheckpointParticipant {
         @Override
         public void write(Draft draft) {
+            parts.sends.write(draft.out);
             ChannelTableImage.write(parts.post, draft.held, draft.out);
             PopulationImage.write(parts.population, parts.services, draft.held, draft.out);
             TaskImage.write(parts.tasks, draft.held.producers(), draft.out);
@@ -67,7 +68,8 @@ final class ShardImage {
 
         @Override
         public void read(ImageReader in, List<byte[]> deferred) {
-            ChannelTableImage.read(parts.post, parts.links, in);
+            parts.sends.read(parts.links, in);
+            ChannelTableImage.read(parts.post, in);
             PopulationImage.read(parts.population, parts.services, in);
             TaskImage.read(parts.tasks, parts.world.program(), in);
         }
@@ -75,7 +77,7 @@ final class ShardImage {
         @Override
         public void commit(int epoch) {
             parts.sweeper.commit(parts.population::isAlive);
-            parts.post.commit();
+            parts.sends.commit();
             parts.population.commit();
             parts.tasks.commit();
         }

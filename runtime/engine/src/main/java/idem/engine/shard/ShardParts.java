@@ -1,9 +1,11 @@
 package idem.engine.shard;
 
+import idem.engine.blocks.Blocks;
 import idem.engine.channels.BatchAssembler;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.ChannelCollector;
 import idem.engine.channels.ChannelTable;
+import idem.engine.channels.SendTable;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
@@ -35,7 +37,9 @@ final class ShardParts {
     final FutureTable futures;
     final BatchAssembler dispatch;
     final LoadGauge gauge;
+    final Blocks blocks = new Blocks();
     final ChannelTable post;
+    final SendTable sends;
     final BatchReceiver arrivals;
     final ChannelCollector sweeper;
     final Population population;
@@ -73,12 +77,26 @@ final class ShardParts {
         dispatch = new BatchAssembler(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
         post = new ChannelTable(
-                index, program::shardOf, futures, dispatch, world.tuning().queueBytes(), world.nanoClock());
+                index,
+                program::shardOf,
+                futures,
+                blocks,
+                dispatch,
+                world.tuning().queueBytes(),
+                world.nanoClock());
+        sends = new SendTable(
+                index,
+                program::shardOf,
+                futures,
+                blocks,
+                post,
+                dispatch,
+                world.tuning().queueBytes());
         arrivals = new BatchReceiver(post, dispatch, subscriptions, links, tracer);
-        sweeper = new ChannelCollector(post, links);
+        sweeper = new ChannelCollector(sends, links);
         population = new Population(
-                program, post, sweeper, futures, tracer, world.tuning().queueBytes());
-        post.tell(population);
+                program, post, sends, sweeper, futures, tracer, world.tuning().queueBytes());
+        post.tell(population, sends);
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
                 futures,

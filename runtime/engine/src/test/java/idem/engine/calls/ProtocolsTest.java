@@ -98,7 +98,7 @@ class ProtocolsTest {
     @Test
     void primitivesAreBareAndArriveUnchanged() {
         Object[] arguments = {true, (byte) -2, (short) -3, '\uffff', "a", -5, 0x1_8000_0000L, 1f, -2.0};
-        ((Desk) desk.newStub(tape)).all(true, (byte) -2, (short) -3, '\uffff', "a", -5, 0x1_8000_0000L, 1f, -2.0);
+        ((Desk) tape.stubOf(desk)).all(true, (byte) -2, (short) -3, '\uffff', "a", -5, 0x1_8000_0000L, 1f, -2.0);
         assertThat(tape.events).containsExactly("begin 0", "send");
         assertThat(tape.written())
                 .containsExactly(1, -2, -3, 0xFFFF, 9, 1, 'a', -5, 0x80000000, 1, 0x3F800000, 0, 0xC0000000);
@@ -113,7 +113,7 @@ class ProtocolsTest {
 
     @Test
     void futuresTravelByName() {
-        Future<String> reply = ((Desk) desk.newStub(tape)).ask(new WiringFuture<>(4), new int[] {8});
+        Future<String> reply = ((Desk) tape.stubOf(desk)).ask(new WiringFuture<>(4), new int[] {8});
         assertThat(reply).isEqualTo(new WiringFuture<>(99));
         assertThat(tape.events).containsExactly("begin 1", "future -1:4 at 0", "call");
         assertThat(tape.written()).containsExactly(20, -1, -1, 4, 0, 26, 1, 8);
@@ -132,7 +132,7 @@ class ProtocolsTest {
         Object[][] requests = {
             {(byte) -2, future, 0x1_8000_0000L, 1f, true, -2.0, '\uffff'}, {(byte) 5, future, -1L, -0f, false, 0.1, 'a'}
         };
-        Gauge stub = (Gauge) protocol.newStub(tape);
+        Gauge stub = (Gauge) tape.stubOf(protocol);
         stub.read((byte) -2, future, 0x1_8000_0000L, 1f, true, -2.0, '\uffff');
         stub.read((byte) 5, future, -1L, -0f, false, 0.1, 'a');
         assertThat(tape.events).containsExactly("append 0 with future 3:4", "append 0 with future 3:4");
@@ -154,14 +154,14 @@ class ProtocolsTest {
 
     @Test
     void aFutureThatNoRunCanCarryIsSentWithItsRequest() {
-        ((Gauge) protocols.of(Gauge.class).newStub(tape)).read((byte) 1, null, 2, 0f, true, 0.0, 'a');
+        ((Gauge) tape.stubOf(protocols.of(Gauge.class))).read((byte) 1, null, 2, 0f, true, 0.0, 'a');
         assertThat(tape.events).containsExactly("begin 0", "send");
         assertThat(tape.written()).containsExactly(1, Values.NULL, 2, 0, 0, 1, 0, 0, 'a');
     }
 
     @Test
     void defaultMethodsRunInTheCaller() {
-        ((Desk) desk.newStub(tape)).askTwice();
+        ((Desk) tape.stubOf(desk)).askTwice();
         assertThat(tape.events).containsExactly("begin 1", "call", "begin 1", "call");
     }
 
@@ -172,7 +172,7 @@ class ProtocolsTest {
 
     @Test
     void aMergedStubChecksKeysAndAbandonsWhatItCannotEncode() {
-        Ledger ledger = (Ledger) protocols.of(Ledger.class).newStub(tape);
+        Ledger ledger = (Ledger) tape.stubOf(protocols.of(Ledger.class));
         assertThatThrownBy(() -> ledger.post(-1, ledger))
                 .hasMessage(Misuse.notAValue().getMessage());
         ledger.post(1L << 32);
@@ -184,9 +184,9 @@ class ProtocolsTest {
 
     @Test
     void referencesAreEqualIfTheyLeadToTheSameObject() {
-        assertThat(desk.newStub(tape))
-                .isEqualTo(desk.newStub(new Tape(7)))
-                .isNotEqualTo(desk.newStub(new Tape(8)))
+        assertThat(tape.stubOf(desk))
+                .isEqualTo(new Tape(7).stubOf(desk))
+                .isNotEqualTo(new Tape(8).stubOf(desk))
                 .hasSameHashCodeAs(7L)
                 .hasToString("object 7");
     }
@@ -194,7 +194,7 @@ class ProtocolsTest {
     @Test
     void anInheritedRequestMayTakeAnotherPackagesHiddenType() {
         Protocol heir = protocols.of(Heir.class);
-        ((Heir) heir.newStub(tape)).give(6);
+        ((Heir) tape.stubOf(heir)).give(6);
         HeirReceiver receiver = new HeirReceiver();
         heir.dispatch(receiver, 0, tape.reader());
         assertThat(receiver.number).isEqualTo(6);
@@ -203,7 +203,7 @@ class ProtocolsTest {
     @Test
     void theInterfaceMayBeTheJdks() {
         Protocol consumer = protocols.of(IntConsumer.class);
-        ((IntConsumer) consumer.newStub(tape)).accept(3);
+        ((IntConsumer) tape.stubOf(consumer)).accept(3);
         List<Integer> seen = new ArrayList<>();
         consumer.dispatch((IntConsumer) seen::add, 0, tape.reader());
         assertThat(seen).containsExactly(3);
@@ -225,7 +225,7 @@ class ProtocolsTest {
         Class<?> ledger = node.loadClass(Tally.Ledger.class.getName());
         assertThat(Generated.protocolOf(ledger).isDefined()).isTrue();
 
-        Stub stub = new Protocols(node, classes.keySet()).of(ledger).newStub(tape);
+        Stub stub = tape.stubOf(new Protocols(node, classes.keySet()).of(ledger));
         ledger.getMethod("post", long.class, long.class, int.class).invoke(stub, 1, 2, 3);
         assertThat(tape.written()).containsExactly(1, 0, 2, 0, 3);
     }

@@ -8,12 +8,21 @@ import java.util.Arrays;
 import java.util.List;
 
 /** An outlet that records what it is told. It replaces its array at every put, and fills the spare room with rubbish. */
-final class Tape extends Outlet {
+final class Tape extends WordWriter implements Outlet {
     final List<String> events = new ArrayList<>();
     private final long receiver;
 
     Tape(long receiver) {
         this.receiver = receiver;
+    }
+
+    Stub stubOf(Protocol protocol) {
+        return protocol.newStub(this, new CursorPages() {
+            @Override
+            protected int[] page(int number) {
+                return words;
+            }
+        });
     }
 
     int[] written() {
@@ -49,23 +58,19 @@ final class Tape extends Outlet {
     }
 
     @Override
-    public int append(int method, int stride, Object future, long key) {
-        if (future != this && !(future instanceof NamedFuture<?>)) {
-            return -1;
-        }
+    public int append(int method, int stride, NamedFuture<?> future, long key) {
         events.add(
-                "append " + method + (future == this ? "" : " with " + future) + (key == NO_KEY ? "" : " at " + key));
+                "append " + method + (future == null ? "" : " with " + future) + (key == NO_KEY ? "" : " at " + key));
         return claim(stride);
     }
 
     @Override
-    public void checkKey(long key) {
-        events.add("key " + key);
-    }
-
-    @Override
-    public void begin(int method) {
+    public WordWriter begin(int method, long key) {
+        if (key != NO_KEY) {
+            events.add("key " + key);
+        }
         events.add("begin " + method);
+        return this;
     }
 
     @Override

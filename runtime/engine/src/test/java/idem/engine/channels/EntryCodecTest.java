@@ -69,7 +69,7 @@ class EntryCodecTest {
 
     private static byte[] pack(WordBuffer entries) {
         var out = new ByteSink();
-        EntryCodec.pack(entries.array(), entries.size(), out);
+        EntryCodec.pack(entries.array(), 0, entries.size(), out);
         return out.toArray();
     }
 }

@@ -25,14 +25,14 @@ class StreamHashTest {
         int[] run = run(1, 7, payload);
         stream.append(run, 0, run.length).append(run, 0, run.length).putInt(Entry.CLOSE);
         int positions = 5 + 2 * PAYLOAD + 1;
-        long whole = StreamHash.of(stream.array(), positions, START);
+        long whole = StreamHash.of(stream.array(), 0, positions, START);
 
         for (int cut = 5; cut <= positions; cut++) {
             int[] words = stream.array().clone();
-            long before = StreamHash.of(words, cut, START);
+            long before = StreamHash.of(words, 0, cut, START);
             int[] rest = Arrays.copyOfRange(words, Entry.skip(words, 0, cut), words.length);
 
-            assertThat(before + StreamHash.of(rest, positions - cut, START + cut))
+            assertThat(before + StreamHash.of(rest, 0, positions - cut, START + cut))
                     .isEqualTo(whole);
         }
     }
@@ -44,7 +44,7 @@ class StreamHashTest {
             int[] swapped = payload.clone();
             swapped[0] = payload[other];
             swapped[other] = payload[0];
-            hashes.add(StreamHash.of(run(1, 7, swapped), PAYLOAD, START));
+            hashes.add(StreamHash.of(run(1, 7, swapped), 0, PAYLOAD, START));
         }
 
         assertThat(hashes).hasSize(PAYLOAD);
@@ -55,9 +55,9 @@ class StreamHashTest {
         int[] zeros = new int[3];
 
         assertThat(new long[] {
-                    StreamHash.of(run(1, 7, zeros), 3, START),
-                    StreamHash.of(run(2, 7, zeros), 3, START),
-                    StreamHash.of(run(1, 8, zeros), 3, START)
+                    StreamHash.of(run(1, 7, zeros), 0, 3, START),
+                    StreamHash.of(run(2, 7, zeros), 0, 3, START),
+                    StreamHash.of(run(1, 8, zeros), 0, 3, START)
                 })
                 .doesNotHaveDuplicates();
     }

@@ -112,7 +112,7 @@ class WordQueueTest {
                 expected += putEntries(words, random);
             }
             var out = new ByteSink();
-            EntryCodec.pack(words.array(), words.size(), out);
+            EntryCodec.pack(words.array(), 0, words.size(), out);
             queue.append(new Piece(new SharedBytes(out.toArray(), 0, out.size(), readers), words.size(), 0));
 
             assertThat(queue.countRequests()).isEqualTo(expected);
@@ -160,7 +160,7 @@ class WordQueueTest {
 
     private Piece packed(int[] run) {
         var out = new ByteSink();
-        EntryCodec.pack(run, run.length, out);
+        EntryCodec.pack(run, 0, run.length, out);
         return new Piece(new SharedBytes(out.toArray(), 0, out.size(), readers), run.length, run[1]);
     }
 

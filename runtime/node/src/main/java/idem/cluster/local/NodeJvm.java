@@ -52,6 +52,8 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
             "-XX:CompileCommand=dontinline,idem.engine.trace.Chain::*",
             "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::add*",
+            // With its slow path in it, a stub would be too large to inline into a program's loop.
+            "-XX:CompileCommand=dontinline,idem.engine.channels.Outbox::append",
             // Less than half the usual. Inlining what is already compiled doubled the time spent compiling, for no
             // gain.
             "-XX:InlineSmallCode=1000",
