@@ -33,7 +33,7 @@ public final class Blocks {
     private static final int LEAST_WORDS = 16;
     private static final int PAGE_WORDS = 16 << 10;
 
-    /** Small blocks have smaller pages, since a shard that is next to idle still keeps one for each size that it uses. */
+    /** Small blocks have smaller pages, since one small request that waits keeps a whole page. */
     private static final int MOST_BLOCKS_PER_PAGE = 64;
 
     // A page's record: the size of its blocks, how many are in use, the first that is free, where those that were
@@ -52,6 +52,9 @@ public final class Blocks {
 
     /** By size class: the first page that has room, or 0. */
     private final int[] firstWithRoom = new int[classOf(MOST_SHARING_WORDS) + 1];
+
+    /** By size class: the page that stays if it is empty, or 0. */
+    private final int[] keptEmpty = new int[firstWithRoom.length];
 
     private int[][] pages = {BlockPool.NONE};
     private int[] records = new int[RECORD];
@@ -174,6 +177,18 @@ public final class Blocks {
         return mentions.find(mentionOf(block), caller, number);
     }
 
+    /** Gives back the empty pages that it has kept, for whichever shard has the thread next. */
+    public void releaseEmptyPages() {
+        for (int sizeClass = 0; sizeClass < firstWithRoom.length; sizeClass++) {
+            int page = keptEmpty[sizeClass];
+            if (page != 0 && records[page * RECORD + LIVE] == 0) {
+                unlink(page, sizeClass);
+                dropPage(page);
+            }
+            keptEmpty[sizeClass] = 0;
+        }
+    }
+
     /** Counts the memory of the pages, in use or not. */
     public long heldBytes() {
         return heldWords * Integer.BYTES;
@@ -205,10 +220,12 @@ public final class Blocks {
                 && records[record + UNTOUCHED] + records[record + BLOCK_WORDS] > pages[page].length;
     }
 
-    /** The last page with room is kept, or a channel with one request at a time would take a page for each. */
+    /** One empty page of each size is kept, or a channel with one request at a time would take a page for each. */
     private void emptied(int page, int sizeClass) {
         int record = page * RECORD;
-        if (records[record + BEFORE] == 0 && records[record + AFTER] == 0) {
+        int kept = keptEmpty[sizeClass];
+        if (kept == 0 || kept == page || records[kept * RECORD + LIVE] > 0) {
+            keptEmpty[sizeClass] = page;
             records[record + FIRST_FREE] = NO_OFFSET;
             records[record + UNTOUCHED] = 0;
         } else {

@@ -249,6 +249,7 @@ public final class Shard {
     public void leave() {
         pinner.withdraw();
         parts.dispatch.flush();
+        parts.blocks.releaseEmptyPages();
         send();
         store();
         parts.tasks.press();

@@ -43,7 +43,8 @@ class BlocksTest {
                 blocks.free(block);
             }
         }
-        assertThat(blocks.heldBytes()).isLessThan(1 << 20);
+        blocks.releaseEmptyPages();
+        assertThat(blocks.heldBytes()).isZero();
     }
 
     @Test
