@@ -3,6 +3,7 @@ package idem.engine.channels;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.Future;
+import idem.engine.blocks.BlockPool;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
@@ -74,9 +75,12 @@ public final class Inbox extends WordQueue {
 
     private long phaseMentions;
     /** Only in a merge's sorted inbox, whose run is an index: the requests that it points to. */
-    private int[] rows = Buffers.NONE;
+    private int[] rows = BlockPool.NONE;
 
     private int rowWords;
+    /** Its number for a sender in the same shard, or -1. */
+    int row = -1;
+
     private int entryEnd;
     private boolean discarding;
     private @Nullable Runnable waiter;
@@ -247,14 +251,12 @@ public final class Inbox extends WordQueue {
         return delay.onArrival(consumed, received, nowNs);
     }
 
-    /** Takes what an outbox of the same shard has gathered. */
-    void takeFrom(Outbox outbox) {
-        int count = outbox.size();
-        int positions = outbox.positions();
-        for (int i = 0; i < outbox.mentions(); i++) {
-            attach(outbox.mentioned(i));
-        }
-        append(outbox.detach(), count, positions);
+    /** Queues a copy of the whole entries between two indexes. */
+    void takeCopy(int[] entries, int from, int to) {
+        int positions = Entry.positionsBetween(entries, from, to);
+        int[] array = buffers().take(to - from);
+        System.arraycopy(entries, from, array, 0, to - from);
+        append(array, to - from, positions);
         arrived(positions);
     }
 
@@ -282,8 +284,8 @@ public final class Inbox extends WordQueue {
             throw new DivergenceException(channel, "some of its messages are missing");
         }
         var piece = new Piece(batch.part(packedAt, packedBytes), length, positions);
-        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(channelTable.buffers()) : Buffers.NONE;
-        requireHash(startHash + StreamHash.of(array, (int) overlap, start));
+        int[] array = overlap > 0 || length < LEAST_PACKED_WORDS ? piece.array(channelTable.buffers()) : BlockPool.NONE;
+        requireHash(startHash + StreamHash.of(array, 0, (int) overlap, start));
 
         hash = endHash;
         for (int i = 0; i < mentioned.size(); i++) {
@@ -321,7 +323,7 @@ public final class Inbox extends WordQueue {
     }
 
     @Override
-    Buffers buffers() {
+    BlockPool buffers() {
         return channelTable.buffers();
     }
 
@@ -468,7 +470,7 @@ public final class Inbox extends WordQueue {
             saved = null;
             if (rowWords > 0) {
                 channelTable.buffers().give(rows);
-                rows = Buffers.NONE;
+                rows = BlockPool.NONE;
                 rowWords = 0;
             }
         }
