@@ -43,6 +43,11 @@ final class Script {
                 .isTrue();
     }
 
+    /** As {@link #runUntil}, but says whether the moment came. */
+    boolean reaches(BooleanSupplier condition) {
+        return simulation.runUntil(condition);
+    }
+
     void runUntilSaved(int results) {
         runUntil(() -> state().results().size() >= results);
     }

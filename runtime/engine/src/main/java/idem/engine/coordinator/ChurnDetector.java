@@ -1,5 +1,7 @@
 package idem.engine.coordinator;
 
+import java.util.OptionalLong;
+
 /**
  * Notices when nodes are lost one after another. After a single loss a checkpoint would only hold up the replay. But when the next
  * loss is near, each recovery is followed by one at once, or the replays would grow until the run made no progress.

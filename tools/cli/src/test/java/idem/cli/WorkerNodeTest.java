@@ -1,0 +1,102 @@
+package idem.cli;
+
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Address;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.io.TempDir;
+import idem.cluster.client.ClusterClient;
+import java.nio.file.Path;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static idem.cli.JammedCluster.eventually;
+
+/** Real processes of {@code idem node}, as they are started on rented machines. */
+@Timeout(240)
+class WorkerNodeTest {
+    @TempDir
+    Path folder;
+
+    private final List<Process> processes = new ArrayList<>();
+    private List<Address> nodes;
+    private Path cluster;
+    private ClusterConfig config;
+
+    @BeforeEach
+    void describeAClusterOfOne() throws IOException {
+        nodes = FreePorts.onLoopback(2);
+        cluster = folder.resolve("cluster");
+        config = ClusterConfig.create(cluster, nodes.subList(0, 1), false);
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void aWorkerThatGetsSigtermHandsItsShardsOverAndIsForgotten() throws Exception {
+        start(0, "--found");
+        Process worker = start(1, "--role=worker", "--zone=b", "--grace=120");
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().live()).hasSize(2));
+            Invocation submitted = Invocation.of("submit", "stencil", "--set=width=4", "--set=height=4", "--set=steps=100000000", "--set=report_every=1000000", "--detach", "--cluster=" + cluster);
+            assertThat(submitted.exitCode()).as(submitted.err()).isZero();
+            NodeRecord joined = client.status().live().stream().filter(node -> !node.isServer()).findAny().orElseThrow();
+            eventually(() -> assertThat(client.numbered(1).owners()).contains(joined.node()));
+            assertThat(joined.who().zone()).isEqualTo("b");
+            assertThat(client.status().voters()).containsExactly(nodes.getFirst());
+            int recoveries = client.numbered(1).recoveries();
+
+            worker.destroy();
+            worker.waitFor();
+
+            assertThat(folder.resolve("log-1")).content().contains("nothing more to hand over");
+            eventually(() -> assertThat(client.status().nodes())
+                    .anyMatch(node -> node.disk() == joined.disk() && node.standing() == NodeState.FORGOTTEN));
+            assertThat(client.numbered(1).recoveries()).isEqualTo(recoveries);
+        }
+    }
+
+    @Test
+    void nodesWithAFolderForTheirStateWriteNothingBesideTheirCredentials() throws Exception {
+        Path state = folder.resolve("volume/state");
+        start(0, "--found", "--state=" + state);
+        start(1, "--state=" + folder.resolve("other"));
+
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().voters()).hasSize(2));
+        }
+
+        eventually(() -> assertThat(state).isDirectoryContaining("glob:**/partner-*").isDirectoryContaining("glob:**/known-nodes"));
+        assertThat(cluster.toFile().list()).containsExactly("cluster.properties");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--role=voter, server or worker", "--role=worker, leave out --found", "--grace=-1, 0 or more", "--state=DATA/state, inside --data"})
+    void aBadOptionIsNamed(String option, String advice) throws Exception {
+        Process node = start(0, "--found", option.replace("DATA", folder.resolve("data-0").toString()));
+
+        assertThat(node.waitFor()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+        assertThat(folder.resolve("log-0")).content().contains(advice);
+    }
+
+    private Process start(int index, String... options) throws IOException {
+        Stream<String> usual = Stream.of("--cluster=" + cluster, "--address=" + nodes.get(index), "--data=" + folder.resolve("data-" + index), "--cores=1", "--machine=m" + index);
+        processes.add(NodeProcess.start(":", folder.resolve("log-" + index), Stream.concat(usual, Stream.of(options)).toArray(String[]::new)));
+        return processes.getLast();
+    }
+}
