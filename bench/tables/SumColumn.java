@@ -9,7 +9,7 @@ void main(String[] arguments) throws IOException {
     boolean hasNulls = column.equals("rate");
     time("by row", () -> byRow(Table.open(file), column, hasNulls));
     time("by column", () -> Table.splits(file, 1 << 18, column).stream()
-            .mapToDouble(split -> sum(Table.open(file, split).numbers(column, 0)))
+            .mapToDouble(split -> sum(Table.open(split).numbers(column, 0)))
             .sum());
 }
 

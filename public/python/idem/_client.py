@@ -32,6 +32,7 @@ class Client:
         program: StrPath,
         *,
         input: StrPath | None = None,
+        input_from: "Run | None" = None,
         settings: Mapping[str, Setting] | None = None,
         entry: str | None = None,
         name: str | None = None,
@@ -40,10 +41,13 @@ class Client:
     ) -> "Run":
         """Checks a jar or a bundled example, and returns its run once the cluster has accepted it.
 
+        The results of `input_from`, a run that is done, are added to the input.
         `settings` replace or add rows of the input's `settings.csv`. `entry` chooses among a jar's programs. If a run has
         `key` already, this returns that run, so a retry is safe.
         """
         flags = ["--detach", *(f"--set={row}={text}" for row, text in as_text(settings or {}).items())]
+        if input_from is not None:
+            flags.append(f"--input-from={input_from.identity}")
         answer = self._call("submit", program, flags=flags, input=input, program=entry, name=name, key=key, priority=priority)[-1]
         return Run(self, answer["run"], answer["identity"])
 

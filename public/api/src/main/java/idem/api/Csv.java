@@ -64,9 +64,9 @@ public final class Csv extends Table {
         return csv;
     }
 
-    static Csv part(InputFile file, CsvSplit split) {
-        CsvScanner rows = split.header().scanner(file, split.start(), split.end(), split.linesBefore());
-        return new Csv(file, split.header(), rows, split.decimalMark(), split.firstRow());
+    static Csv part(CsvSplit split) {
+        CsvScanner rows = split.header().scanner(split.file(), split.start(), split.end(), split.linesBefore());
+        return new Csv(split.file(), split.header(), rows, split.decimalMark(), split.firstRow());
     }
 
     /** Only a pass from the start can tell a line's end from a line break within quotes. */
@@ -82,8 +82,7 @@ public final class Csv extends Table {
             if (count == 0) {
                 return splits;
             }
-            splits.add(new CsvSplit(
-                    file.size(), header, decimalMark(), start, rows.position(), linesBefore, firstRow, count));
+            splits.add(new CsvSplit(file, header, decimalMark(), start, rows.position(), linesBefore, firstRow, count));
         }
     }
 

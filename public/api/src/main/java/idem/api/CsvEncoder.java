@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.api.spi.Field;
 import idem.api.spi.Field.Kind;
+import idem.api.spi.Gzip;
 import idem.api.spi.TableCodecs;
 import idem.api.spi.Values;
 import java.nio.ByteBuffer;

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows and fields in a range of a file, through a window that holds at least one whole row. */
 final class CsvScanner {
@@ -27,7 +28,9 @@ final class CsvScanner {
     private final byte separator;
     private final boolean skipsSpaces;
 
-    private byte[] window = new byte[SLACK_BYTES];
+    /** A checkpoint leaves it out, and {@link #window()} reads it again. */
+    private transient byte @Nullable [] window;
+
     private long windowStart;
     private int filled;
     private int nextRow;
@@ -74,7 +77,8 @@ final class CsvScanner {
     }
 
     byte[] window() {
-        return window;
+        byte[] bytes = window;
+        return bytes != null ? bytes : load(new byte[filled + SLACK_BYTES], 0);
     }
 
     int start(int field) {
@@ -86,12 +90,12 @@ final class CsvScanner {
     }
 
     String text(int field) {
-        String text = new String(window, start(field), end(field) - start(field), UTF_8);
+        String text = new String(window(), start(field), end(field) - start(field), UTF_8);
         return isQuoted(field) ? text.replace("\"\"", "\"") : text;
     }
 
     boolean followsSpace(int field) {
-        return window[start(field) - (isQuoted(field) ? 2 : 1)] == ' ';
+        return window()[start(field) - (isQuoted(field) ? 2 : 1)] == ' ';
     }
 
     /** {@return true after moving to the next row that has more than spaces and separators, or false if none has} */
@@ -112,7 +116,7 @@ final class CsvScanner {
 
     /** Does as {@link #next} does, but faster, since it need not find the fields nor check the encoding. */
     boolean skip() {
-        byte[] bytes = window;
+        byte[] bytes = window();
         if (nextRow < filled && bytes[nextRow] > ' ' && bytes[nextRow] != separator) {
             int at = find(bytes, nextRow, '"' * ONES);
             while (bytes[at] < 0 || bytes[at] == '\t') {
@@ -130,7 +134,7 @@ final class CsvScanner {
 
     /** {@return false if the row may go on beyond the window} */
     private boolean scanRow() {
-        byte[] bytes = window;
+        byte[] bytes = window();
         long separators = separator * ONES;
         boolean plain = true;
         int at = nextRow;
@@ -174,16 +178,17 @@ final class CsvScanner {
     }
 
     private int scanQuoted(int field, int start) {
+        byte[] bytes = window();
         int at = start;
-        while (at < filled && (window[at] != '"' || window[at + 1] == '"')) {
-            at += window[at] == '"' ? 2 : 1;
+        while (at < filled && (bytes[at] != '"' || bytes[at + 1] == '"')) {
+            at += bytes[at] == '"' ? 2 : 1;
         }
         int after = at < filled ? afterSpaces(at + 1) : filled;
         if (after == filled && hasMore()) {
             return INCOMPLETE;
         } else if (at >= filled) {
             throw invalidRow("the quote that opens field " + (field + 1) + " is never closed");
-        } else if (!endsField(window[after])) {
+        } else if (!endsField(bytes[after])) {
             throw invalidRow(
                     "field " + (field + 1) + " goes on after its closing quote; write a quote within it twice");
         }
@@ -193,7 +198,7 @@ final class CsvScanner {
     }
 
     private boolean endRow(int lineEnd, boolean plain) {
-        int last = window[lineEnd] == '\r' && window[lineEnd + 1] == '\n' ? lineEnd + 1 : lineEnd;
+        int last = window()[lineEnd] == '\r' && window()[lineEnd + 1] == '\n' ? lineEnd + 1 : lineEnd;
         if (last == filled && hasMore()) {
             return false;
         }
@@ -210,15 +215,15 @@ final class CsvScanner {
         int lines = 1;
         boolean ascii = true;
         for (int at = nextRow; at < rowEnd; at++) {
-            byte b = window[at];
+            byte b = window()[at];
             if (b <= '\r') {
                 ascii &= b >= 0;
-                lines += b == '\n' || (b == '\r' && window[at + 1] != '\n') ? 1 : 0;
+                lines += b == '\n' || (b == '\r' && window()[at + 1] != '\n') ? 1 : 0;
             }
         }
         if (!ascii) {
             try {
-                UTF_8.newDecoder().decode(ByteBuffer.wrap(window, nextRow, rowEnd - nextRow));
+                UTF_8.newDecoder().decode(ByteBuffer.wrap(window(), nextRow, rowEnd - nextRow));
             } catch (CharacterCodingException _) {
                 throw invalidRow("this is not UTF-8; save the file in that encoding");
             }
@@ -229,7 +234,7 @@ final class CsvScanner {
     private boolean isBlank() {
         for (int field = 0; field < fields; field++) {
             for (int at = start(field); at < end(field); at++) {
-                if (window[at] != ' ' && window[at] != '\t') {
+                if (window()[at] != ' ' && window()[at] != '\t') {
                     return false;
                 }
             }
@@ -245,15 +250,26 @@ final class CsvScanner {
         if (kept >= MAX_ROW_BYTES) {
             throw invalidRow("this row is longer than 64 MiB; see whether a quote is left open");
         }
+        int wanted = (int) Math.min(end - position(), Math.clamp(2L * kept, WINDOW_BYTES, MAX_ROW_BYTES));
+        byte[] last = window();
+        byte[] next = wanted + SLACK_BYTES <= last.length ? last : new byte[wanted + SLACK_BYTES];
+        System.arraycopy(last, nextRow, next, 0, kept);
         windowStart += nextRow;
-        int wanted = (int) Math.min(end - windowStart, Math.clamp(2L * kept, WINDOW_BYTES, MAX_ROW_BYTES));
-        byte[] next = wanted + SLACK_BYTES <= window.length ? window : new byte[wanted + SLACK_BYTES];
-        System.arraycopy(window, nextRow, next, 0, kept);
-        file.read(windowStart + kept, next, kept, wanted - kept);
-        next[wanted] = '\n';
-        window = next;
         filled = wanted;
         nextRow = 0;
+        // If the next row is refused, no field may show bytes that a restored window would lack.
+        Arrays.fill(bounds, 0);
+        load(next, kept);
+    }
+
+    /** Makes {@code bytes} the window, and reads all of it but the first {@code kept}. */
+    private byte[] load(byte[] bytes, int kept) {
+        if (kept < filled) {
+            file.read(windowStart + kept, bytes, kept, filled - kept);
+        }
+        bytes[filled] = '\n';
+        window = bytes;
+        return bytes;
     }
 
     private boolean hasMore() {
@@ -265,12 +281,12 @@ final class CsvScanner {
     }
 
     private boolean isQuoted(int field) {
-        return start(field) > 0 && window[start(field) - 1] == '"';
+        return start(field) > 0 && window()[start(field) - 1] == '"';
     }
 
     private int afterSpaces(int from) {
         int at = from;
-        while (window[at] == ' ') {
+        while (window()[at] == ' ') {
             at++;
         }
         return at;

@@ -2,7 +2,7 @@ package idem.api;
 
 /** The rows in the bytes from {@code start} up to {@code end}, which come after {@code linesBefore} lines. */
 record CsvSplit(
-        long fileSize,
+        InputFile file,
         CsvHeader header,
         byte decimalMark,
         long start,

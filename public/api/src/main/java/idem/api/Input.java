@@ -1,14 +1,17 @@
 package idem.api;
 
+import idem.api.spi.FileNames;
+import idem.api.spi.Gzip;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 
-/** The files that a run was submitted with. Names are relative, with {@code /} between folders. Only wiring reads. */
+/** The files that a run was submitted with. Names are relative, with {@code /} between folders. Only wiring opens them. */
 public interface Input {
     /** {@return the name of every file, sorted} */
     List<String> files();
 
     /**
-     * Reads a whole file.
+     * Reads a whole file, of up to 2 GiB, as it is stored.
      *
      * @throws InvalidInputException if there is no such file
      */
@@ -21,13 +24,19 @@ public interface Input {
 
     /**
      * Returns the file called {@code name} or, if there is none, the one that has {@code .gz} added or differs only in
-     * its capitals. A file whose name ends in {@code .gz} is unpacked.
+     * its capitals. A file whose name ends in {@code .gz} is unpacked. The file may be of any size, and the wiring
+     * may hand it to objects, which then read it themselves.
      *
      * @throws InvalidInputException if there is no such file, or its gzip is damaged
      */
     default InputFile file(String name) {
         String found = FileNames.choose(files(), name);
         InputFile stored = InputFile.of(found, bytes(found));
-        return FileNames.endsIn(found, ".gz") ? Gzip.unpack(stored) : stored;
+        if (!Gzip.isItsName(found)) {
+            return stored;
+        }
+        var content = new ByteArrayOutputStream();
+        Gzip.unpack(found, stored.size(), stored::read, content::write);
+        return InputFile.of(found, content.toByteArray());
     }
 }

@@ -1,10 +1,15 @@
 package idem.api;
 
-/** Bytes that can be read at any position. It is a value, so it can be sent to an object or a task. */
-public sealed interface InputFile permits HeldFile {
+import java.io.InputStream;
+
+/**
+ * Bytes that can be read at any position. It is a value, so an object can keep it, and send it to another or to a task. A file
+ * of the run's {@link Input} holds only its name and its bounds, so that costs the same whatever its size.
+ */
+public sealed interface InputFile permits HeldFile, StoredFile {
     /** {@return a file that holds {@code content} itself, which must not change afterwards} */
     static InputFile of(String name, byte[] content) {
-        return new HeldFile(name, content.length, new long[] {0}, new byte[][] {content});
+        return new HeldFile(name, content);
     }
 
     /** {@return the name that messages give it} */
@@ -16,10 +21,27 @@ public sealed interface InputFile permits HeldFile {
     /**
      * Copies {@code length} bytes, from {@code position} on. A read never comes back short.
      *
-     * @throws IllegalArgumentException if any of them is beyond the end, or was left out by {@link #only}
+     * @throws IllegalArgumentException if any of them is beyond the end of the file or of the array
      */
     void read(long position, byte[] into, int offset, int length);
 
-    /** {@return the same file without the bytes that {@code split} does not need, which is cheaper to send} */
-    InputFile only(Split split);
+    /** {@return a new array with what {@link #read(long, byte[], int, int)} would copy} */
+    default byte[] read(long position, int length) {
+        FileBounds.require(this, position, length);
+        byte[] bytes = new byte[length];
+        read(position, bytes, 0, length);
+        return bytes;
+    }
+
+    /**
+     * {@return a file of the same name that has only {@code length} bytes, from {@code position} on}
+     *
+     * @throws IllegalArgumentException if any of them is beyond the end
+     */
+    InputFile range(long position, long length);
+
+    /** {@return a buffered stream of its bytes} Its reads come back short only at the end, and it need not be closed. */
+    default InputStream stream() {
+        return new FileStream(this);
+    }
 }

@@ -1,6 +1,9 @@
 package idem.api;
 
-/** Thrown by wiring to refuse its input. The user sees the message as one line, and nothing runs. */
+/**
+ * Refuses the input. From the wiring, the user sees the message as one line, and nothing runs. In an object it is an exception like
+ * any other, but if it halts the object, the run is reported in the same way.
+ */
 public final class InvalidInputException extends RuntimeException {
     /** Refuses a file as a whole. */
     public InvalidInputException(String file, String problem) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import idem.api.spi.Field;
 import idem.api.spi.Field.Kind;
+import idem.api.spi.FileNames;
 import idem.api.spi.TableCodecs;
 import idem.api.spi.TableCodecs.Chunk;
 import idem.api.spi.TableCodecs.Footer;
@@ -25,14 +26,15 @@ final class Parquet extends Table {
     static final String MAGIC = "PAR1";
 
     private final ParquetSplit split;
-    private final @Nullable ParquetColumn[] opened;
     private final long endRow;
     private long row;
 
-    Parquet(InputFile file, ParquetSplit split) {
-        super(file, split.fields().stream().map(Field::name).toList());
+    /** By field. A checkpoint leaves them out, and their pages are decoded again when they are next needed. */
+    private transient @Nullable ParquetColumn @Nullable [] opened;
+
+    Parquet(ParquetSplit split) {
+        super(split.file(), split.fields().stream().map(Field::name).toList());
         this.split = split;
-        this.opened = new ParquetColumn[split.fields().size()];
         this.endRow = split.firstRow() + split.rows();
         this.row = split.firstRow() - 1;
     }
@@ -51,7 +53,7 @@ final class Parquet extends Table {
     static Parquet whole(InputFile file, String... columns) {
         Footer footer = TableCodecs.get().readFooter(file);
         List<Integer> all = IntStream.range(0, footer.fields().size()).boxed().toList();
-        Parquet table = new Parquet(file, new ParquetSplit(file.size(), footer.fields(), all, footer.groups(), 0));
+        Parquet table = new Parquet(new ParquetSplit(file, footer.fields(), all, footer.groups(), 0));
         for (String column : columns) {
             table.open(table.field(column));
         }
@@ -75,7 +77,7 @@ final class Parquet extends Table {
                     .mapToLong(chunk -> chunk.end() - chunk.start())
                     .sum();
             if (taken >= bytes || at == split.groups().size() - 1) {
-                splits.add(new ParquetSplit(file.size(), split.fields(), kept, List.copyOf(groups), firstRow));
+                splits.add(new ParquetSplit(file, split.fields(), kept, List.copyOf(groups), firstRow));
                 firstRow += splits.getLast().rows();
                 groups.clear();
                 taken = 0;
@@ -120,7 +122,7 @@ final class Parquet extends Table {
 
     @Override
     Table fork() {
-        Parquet fork = new Parquet(file, split);
+        Parquet fork = new Parquet(split);
         fork.row = row;
         return fork;
     }
@@ -251,7 +253,7 @@ final class Parquet extends Table {
 
     /** {@return a column whose page has the current row} */
     private ParquetColumn current(int field) {
-        ParquetColumn column = opened[field];
+        ParquetColumn column = opened == null ? null : opened[field];
         return column != null && row < column.pageEndRow ? column : advanced(field);
     }
 
@@ -265,6 +267,9 @@ final class Parquet extends Table {
     }
 
     private ParquetColumn open(int index) {
+        if (opened == null) {
+            opened = new ParquetColumn[split.fields().size()];
+        }
         ParquetColumn column = opened[index];
         if (column == null) {
             Field field = split.fields().get(index);
@@ -277,7 +282,7 @@ final class Parquet extends Table {
                 throw new IllegalArgumentException(
                         "this split of " + file.name() + " lacks the column " + field.name() + "; name it to splits()");
             }
-            column = new ParquetColumn(file, split, index);
+            column = new ParquetColumn(split, index);
             opened[index] = column;
         }
         return column;

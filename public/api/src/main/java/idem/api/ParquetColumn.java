@@ -36,8 +36,8 @@ final class ParquetColumn {
     private long pageFirstRow;
     private Page page = new Page(0, Values.none(), Values.none(), 0);
 
-    ParquetColumn(InputFile file, ParquetSplit split, int index) {
-        this.file = file;
+    ParquetColumn(ParquetSplit split, int index) {
+        this.file = split.file();
         this.field = split.fields().get(index);
         this.groups = split.groups();
         this.chunkIndex = split.kept().indexOf(index);

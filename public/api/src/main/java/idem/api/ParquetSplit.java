@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param kept the fields that can be read, in the order of each group's chunks
  */
-record ParquetSplit(long fileSize, List<Field> fields, List<Integer> kept, List<RowGroup> groups, long firstRow)
+record ParquetSplit(InputFile file, List<Field> fields, List<Integer> kept, List<RowGroup> groups, long firstRow)
         implements Split {
     @Override
     public long rows() {

@@ -5,6 +5,9 @@ package idem.api;
  * read them, and holds none of them.
  */
 public sealed interface Split permits CsvSplit, ParquetSplit {
+    /** {@return the file that was split} */
+    InputFile file();
+
     /** {@return how many rows of the table come before these} */
     long firstRow();
 

@@ -56,15 +56,11 @@ public abstract sealed class Table permits Csv, Parquet {
         return Parquet.isItsFormat(file) ? Parquet.whole(file, columns) : Csv.whole(file, columns);
     }
 
-    /**
-     * Opens the rows of one split.
-     *
-     * @param file the file that was split, or {@linkplain InputFile#only the split's part} of it
-     */
-    public static Table open(InputFile file, Split split) {
+    /** Opens the rows of one split, with the cursor before the first. */
+    public static Table open(Split split) {
         return switch (split) {
-            case CsvSplit csv -> Csv.part(requireSize(file, csv.fileSize()), csv);
-            case ParquetSplit parquet -> new Parquet(requireSize(file, parquet.fileSize()), parquet);
+            case CsvSplit csv -> Csv.part(csv);
+            case ParquetSplit parquet -> new Parquet(parquet);
         };
     }
 
@@ -303,12 +299,5 @@ public abstract sealed class Table permits Csv, Parquet {
     private static String shortened(String text, int chars) {
         String start = text.length() > chars ? text.substring(0, chars) + "..." : text;
         return start.replaceAll("[\\p{Cntrl}\\p{Cs}]", "?");
-    }
-
-    private static InputFile requireSize(InputFile file, long size) {
-        if (file.size() != size) {
-            throw new IllegalArgumentException("this split is of another file than " + file.name());
-        }
-        return file;
     }
 }

@@ -2,6 +2,7 @@ package idem.api;
 
 import idem.api.spi.Field;
 import idem.api.spi.Field.Kind;
+import idem.api.spi.FileNames;
 import idem.api.spi.Values;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.spi.FileNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

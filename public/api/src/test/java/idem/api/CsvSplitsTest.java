@@ -2,13 +2,13 @@ package idem.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
+import idem.api.spi.TaskActivity;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +46,7 @@ class CsvSplitsTest {
         List<String> seen = new ArrayList<>();
         for (Split split : Table.splits(file, bytes, "n", "text")) {
             assertThat(split.firstRow()).isEqualTo(seen.size());
-            Table rows = Table.open(file.only(split), split);
+            Table rows = Table.open(split);
             assertThat(rows.remainingRows()).isEqualTo(split.rows());
             while (rows.next()) {
                 seen.add(rows.invalid(rows.row() + " " + rows.number("n") + " " + rows.text("text"))
@@ -57,33 +57,30 @@ class CsvSplitsTest {
     }
 
     @Test
-    void aPartOfAFileRefusesAnotherSplit() {
-        InputFile file = InputFile.of("t.csv", "n\n1\n2\n".getBytes(UTF_8));
-        List<Split> splits = Table.splits(file, 1);
-        assertThatThrownBy(() ->
-                        Table.open(file.only(splits.get(0)), splits.get(1)).next())
-                .hasMessage("t.csv: byte 4 was left out by only(), for another split");
-        assertThatThrownBy(() -> Table.open(InputFile.of("u.csv", new byte[9]), splits.get(0)))
-                .hasMessage("this split is of another file than u.csv");
+    void aTableWithoutRowsHasNoSplits() {
         assertThat(Table.splits(InputFile.of("t.csv", "n\n\n".getBytes(UTF_8)), 1))
                 .isEmpty();
     }
 
-    /** Every piece is the same array, so 5 GiB take no memory. */
+    /** Every row is the same, so 5 GiB take no memory. */
     @Test
     void readsBeyondFourGibibytes() {
-        byte[] piece = ("7," + "x".repeat(4_093) + "\n").getBytes(UTF_8);
-        byte[][] pieces = new byte[5 << 18][];
-        Arrays.fill(pieces, piece);
-        pieces[0] = ("n," + "y".repeat(4_093) + "\n").getBytes(UTF_8);
-        long[] starts =
-                LongStream.range(0, pieces.length).map(at -> at * piece.length).toArray();
-        InputFile file = new HeldFile("t.csv", 5L << 30, starts, pieces);
-
-        Split last = Table.splits(file, 1 << 20, "n").getLast();
-        assertThat(last.firstRow() + last.rows()).isEqualTo(pieces.length - 1);
-        assertThat(Table.open(file.only(last), last).longIntegers("n"))
-                .hasSize(255)
-                .containsOnly(7);
+        int rowBytes = 4_096;
+        byte[] rows = ("7," + "x".repeat(rowBytes - 3) + "\n").repeat(17).getBytes(UTF_8);
+        InputFile file = InputReader.file("t.csv", 5L << 30);
+        Activity.enter(new TaskActivity() {
+            @Override
+            public InputReader input() {
+                return (_, position, into, offset, length) ->
+                        System.arraycopy(rows, (int) (position % rowBytes), into, offset, length);
+            }
+        });
+        try {
+            Split last = Table.splits(file, 1 << 20, "7").getLast();
+            assertThat(last.firstRow() + last.rows()).isEqualTo(file.size() / rowBytes - 1);
+            assertThat(Table.open(last).longIntegers("7")).hasSize(255).containsOnly(7);
+        } finally {
+            Activity.enter(null);
+        }
     }
 }

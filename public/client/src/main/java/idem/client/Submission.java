@@ -39,6 +39,11 @@ public final class Submission {
         return with("--input", folder.toString());
     }
 
+    /** Adds the results of a run that is done to the input. They are read where they lie, in the cluster. */
+    public Submission inputFrom(Run earlier) {
+        return with("--input-from", earlier.identity());
+    }
+
     /**
      * Replaces or adds a row of the input's {@code settings.csv}, for this run only.
      *

@@ -40,7 +40,7 @@ class PeersFilesTest {
         int rows = 0;
         for (Split split : Table.splits(file, 1)) {
             assertThat(split.firstRow()).isEqualTo(rows);
-            rows += Sample.assertRows(Table.open(file.only(split), split));
+            rows += Sample.assertRows(Table.open(split));
         }
         assertThat(rows).isEqualTo(500);
     }
@@ -80,13 +80,10 @@ class PeersFilesTest {
         List<Split> splits = Table.splits(file, 1, "name", "int32");
         assertThat(splits).extracting(Split::rows).containsExactly(300L, 200L);
         assertThat(Table.splits(file, 1 << 20, "name")).hasSize(1);
-        Table rows = Table.open(file.only(splits.get(1)), splits.get(1));
+        Table rows = Table.open(splits.get(1));
         rows.next();
         assertThat(rows.longInteger("int32")).isEqualTo(-1000);
         assertThatThrownBy(() -> rows.number("float64")).hasMessageEndingWith("float64; name it to splits()");
-        assertThatThrownBy(() ->
-                        Table.open(file.only(splits.get(0)), splits.get(1)).texts("name"))
-                .hasMessageEndingWith("was left out by only(), for another split");
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
 import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
@@ -331,6 +332,11 @@ final class ActiveObject extends WiredActivity {
         Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
         new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
+    }
+
+    @Override
+    public InputReader input() {
+        return run.input();
     }
 
     @Override

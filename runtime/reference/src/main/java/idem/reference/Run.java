@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.api.spi.InputReader;
 import idem.api.spi.NamedFuture;
 import idem.reference.Reference.ResultSink;
 import idem.reference.Reference.Served;
@@ -74,6 +75,10 @@ final class Run {
         this.results = results;
         this.perturbation = perturbation;
         this.tracers = Map.copyOf(tracers);
+    }
+
+    InputReader input() {
+        return program.input();
     }
 
     Outcome toEnd() {

@@ -3,6 +3,7 @@ package idem.reference;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
 import idem.api.spi.TaskActivity;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Route;
@@ -35,6 +36,11 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
 
     private Activity activity(Run run, String callerName) {
         return new TaskActivity() {
+            @Override
+            public InputReader input() {
+                return run.input();
+            }
+
             @Override
             public void log(String label, String text, @Nullable Throwable thrown) {
                 var author = LogMessage.Author.ofTask(promise.caller(), callerName, promise.number());

@@ -1,16 +1,17 @@
 package idem.verifier;
 
 import idem.api.InvalidInputException;
+import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.Stacks;
 import idem.verifier.refusal.RefusedException;
 import idem.verifier.runtime.Identities;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +23,7 @@ final class Confinement {
 
     private final Duration limit;
     private volatile String phase = "reading the program's class files";
+    private final AtomicBoolean progressed = new AtomicBoolean();
 
     Confinement(Duration limit) {
         this.limit = limit;
@@ -32,6 +34,11 @@ final class Confinement {
         phase = next;
     }
 
+    /** Keeps the present second from counting, since a large input may take any time to read. */
+    void noteProgress() {
+        progressed.set(true);
+    }
+
     <T> T run(Supplier<T> check) {
         // Explaining a failure calls the exception's own methods, so it is confined too.
         FutureTask<T> task = new FutureTask<>(() -> {
@@ -39,6 +46,8 @@ final class Confinement {
                 return check.get();
             } catch (RefusedException | InvalidInputException | BadProgramException e) {
                 throw e;
+            } catch (UnreadableInputError e) {
+                throw e.asRefusal();
             } catch (Throwable e) {
                 throw explain(e);
             }
@@ -72,11 +81,13 @@ final class Confinement {
 
     /** Waits in steps, so that a pause of the whole process uses up one of them at most. */
     private <T> T await(FutureTask<T> task) throws ExecutionException, InterruptedException, TimeoutException {
-        for (long leftNs = limit.toNanos(); ; leftNs -= STEP_NS) {
+        long leftNs = limit.toNanos();
+        while (true) {
             try {
                 return task.get(Math.min(leftNs, STEP_NS), TimeUnit.NANOSECONDS);
             } catch (TimeoutException e) {
-                if (leftNs <= STEP_NS) {
+                leftNs -= progressed.getAndSet(false) ? 0 : STEP_NS;
+                if (leftNs <= 0) {
                     throw e;
                 }
             }
@@ -93,7 +104,6 @@ final class Confinement {
             case OutOfMemoryError _ ->
                 " ran out of memory" + where + "; build less, or allow more with IDEM_JAVA_OPTS=-Xmx8g or the like";
             case StackOverflowError _ -> " overflowed the stack" + where + "; look for an endless recursion";
-            case UncheckedIOException _ -> " failed on its input: " + cause.getMessage();
             case LinkageError _, TypeNotPresentException _ ->
                 " met a class that is missing or malformed (" + firstLine(cause)
                         + "); build the jar again, with its libraries";

@@ -3,8 +3,11 @@ package idem.verifier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import idem.api.Input;
 import idem.api.InvalidInputException;
+import idem.verifier.input.DiskFile;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.UnreadableInputError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
@@ -18,22 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
  * The files under a folder. A program can read exactly those that are listed, so no name leads outside it. Names are
- * read as UTF-8, whatever the locale.
+ * read as UTF-8, whatever the locale. A file that changes once it has been opened can no longer be read.
  */
-public final class FolderInput implements Input {
-    /** Makes something of a file's content. */
-    @FunctionalInterface
-    public interface Reading<T> {
-        T from(Path file) throws IOException;
-    }
-
-    private static final long MAX_FILE_BYTES = Integer.MAX_VALUE - 8;
-
+public final class FolderInput implements RandomAccessInput {
     private final Map<String, Path> paths = new TreeMap<>();
+    private final Map<String, FileContent> opened = new ConcurrentHashMap<>();
     private final Set<Path> realFolders = new HashSet<>();
     private final List<String> files;
 
@@ -77,24 +74,21 @@ public final class FolderInput implements Input {
     }
 
     @Override
-    public byte[] bytes(String file) {
-        return read(file, Files::readAllBytes);
-    }
-
-    /** Reads a file in some other way than {@link #bytes} does, and fails as that would. */
-    public <T> T read(String file, Reading<T> reading) {
+    public FileContent open(String file) {
         Path path = paths.get(file);
         if (path == null) {
             throw new InvalidInputException(file, "no such file in the input");
         }
+        return opened.computeIfAbsent(file, _ -> open(file, path));
+    }
+
+    private static FileContent open(String file, Path path) {
         try {
-            if (Files.size(path) > MAX_FILE_BYTES) {
-                throw new InvalidInputException(file, "is larger than 2 GiB; split it");
-            }
-            return reading.from(path);
+            long size = Files.size(path);
+            // Files that the kernel makes up as they are read claim to be empty.
+            return size == 0 ? FileContent.of(Files.readAllBytes(path)) : new DiskFile(file, path, size);
         } catch (IOException e) {
-            // Not an InvalidInputException, which a program may catch: the disk's mood must not shape the graph.
-            throw new UncheckedIOException(file + ": can't be read (" + e + ")", e);
+            throw new UnreadableInputError(file, "can't be read (" + e + ")");
         }
     }
 

@@ -1,14 +1,15 @@
 package idem.verifier;
 
-import idem.api.Input;
 import idem.api.InvalidInputException;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Input files that are held in memory, by name. */
-public record MemoryInput(Map<String, byte[]> contents) implements Input {
+public record MemoryInput(Map<String, byte[]> contents) implements RandomAccessInput {
     public static final MemoryInput EMPTY = new MemoryInput(Map.of());
 
     /** Holds each text as UTF-8. */
@@ -24,11 +25,11 @@ public record MemoryInput(Map<String, byte[]> contents) implements Input {
     }
 
     @Override
-    public byte[] bytes(String file) {
+    public FileContent open(String file) {
         byte[] content = contents.get(file);
         if (content == null) {
             throw new InvalidInputException(file, "no such file in the input");
         }
-        return content.clone();
+        return FileContent.of(content);
     }
 }

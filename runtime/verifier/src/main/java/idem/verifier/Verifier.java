@@ -45,7 +45,8 @@ public final class Verifier {
 
     /**
      * Checks a program's code, runs its wiring on {@code input}, and checks the graph. It gives up after a minute, or
-     * after as many seconds as the system property {@code idem.check.seconds} says.
+     * after as many seconds as the system property {@code idem.check.seconds} says. Seconds in which the wiring is
+     * getting through an {@link idem.api.InputFile} don't count.
      *
      * @throws RefusedException if the program can't be shown to be deterministic
      * @throws InvalidInputException if the wiring refuses the input
@@ -132,7 +133,7 @@ public final class Verifier {
         confinement.enter("a static initializer");
         StaticObjects statics = StaticObjects.of(code.classes(), loader);
         confinement.enter("the wiring");
-        WiringRun run = WiringRun.of(() -> instantiate(loader), input, statics, traced);
+        WiringRun run = WiringRun.of(() -> instantiate(loader), input, statics, traced, confinement::noteProgress);
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
@@ -171,6 +172,7 @@ public final class Verifier {
                 statics,
                 objects,
                 run.requests(),
+                run.input(),
                 code.warnings(),
                 source.originals());
     }

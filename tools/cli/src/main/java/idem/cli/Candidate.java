@@ -1,18 +1,24 @@
 package idem.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.cli.manifest.Provenance;
 import idem.cli.report.ProgressLine;
+import idem.cli.report.Units;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.UploadProgress;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.ChunkedBlob;
 import idem.verifier.program.CheckedProgram;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A program that has passed the check, with what a cluster records of its origin.
@@ -31,6 +37,7 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
     private static Candidate check(ProgramOptions options) {
         long startNs = System.nanoTime();
         byte[] jar = options.jarBytes();
+        var _ = options.startHashing();
         CheckedProgram program = options.check();
         if (!Arrays.equals(jar, options.jarBytes())) {
             throw CommandException.badUsage(
@@ -54,12 +61,28 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
     SubmittedRun submitTo(ClusterClient client, UUID identity, RunOptions booking, PrintWriter err) {
         long startNs = System.nanoTime() - checkNs;
         long id;
-        try (var _ = new ProgressLine(err, () -> "handing " + name + " to the cluster")) {
-            id = client.submit(identity, booking, name, program, jar, inputHashes);
+        var upload = new AtomicReference<>(UploadProgress.NONE);
+        try (var _ = new ProgressLine(
+                err, () -> "handing " + name + " to the cluster" + describe(requireNonNull(upload.get())))) {
+            id = client.submit(identity, booking, name, program, jar, inputHashes, upload::set);
+        }
+        UploadProgress stored = requireNonNull(upload.get());
+        if (stored.totalBytes() > ChunkedBlob.CHUNK_BYTES) {
+            err.println("sent " + Units.bytes(stored.sentBytes()) + " of input"
+                    + (stored.skippedBytes() == 0
+                            ? ""
+                            : "; the cluster had the other " + Units.bytes(stored.skippedBytes())));
         }
         String known = booking.key().isEmpty()
                 ? identity.toString()
                 : client.numbered(id).identity();
         return new SubmittedRun(client, id, known, name, () -> Optional.of(inputHashes), startNs);
+    }
+
+    private static String describe(UploadProgress upload) {
+        return upload.totalBytes() == 0
+                ? ""
+                : "; it has " + Units.bytes(upload.storedBytes()) + " of " + Units.bytes(upload.totalBytes())
+                        + " of input";
     }
 }

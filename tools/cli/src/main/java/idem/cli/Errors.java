@@ -11,6 +11,7 @@ import idem.cluster.client.UnconfirmedSubmissionException;
 import idem.reference.RunAbortedException;
 import idem.verifier.BadProgramException;
 import idem.verifier.UnsuitableJvmException;
+import idem.verifier.input.UnreadableInputError;
 import idem.verifier.refusal.RefusedException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -107,6 +108,8 @@ final class Errors {
                     UnsuitableJvmException _,
                     NoSuchObjectException _,
                     KeyTakenException _ -> CommandException.badUsage(String.valueOf(cause.getMessage()));
+            case RunAbortedException aborted
+            when aborted.getCause() instanceof UnreadableInputError unreadable -> explain(unreadable.asRefusal());
             case ClusterException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));
             case FileSystemException failure ->

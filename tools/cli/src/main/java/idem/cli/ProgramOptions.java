@@ -1,13 +1,16 @@
 package idem.cli;
 
-import idem.api.Input;
-import idem.cli.manifest.HashedInput;
+import idem.cli.manifest.InputHasher;
 import idem.cli.report.RefusalReport;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ResultsInput;
 import idem.cluster.ledger.InputHashes;
+import idem.engine.run.SavedResult;
 import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.input.RandomAccessInput;
 import idem.verifier.program.CheckedProgram;
 import idem.workloads.Generator;
 import idem.workloads.Size;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -59,9 +63,10 @@ final class ProgramOptions {
     private Map<String, String> settings = new LinkedHashMap<>();
 
     /** The folder is listed once, so that the wiring and the manifest have the same files. */
-    private @Nullable Input listed;
+    private @Nullable RandomAccessInput listed;
 
-    private @Nullable HashedInput hashed;
+    private @Nullable RandomAccessInput withResults;
+    private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
 
     /** Returns these options as they could be typed again. */
@@ -80,13 +85,7 @@ final class ProgramOptions {
 
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
-        ProgramSource source = source();
-        CheckedProgram checked;
-        try {
-            checked = Verifier.check(source, settings.isEmpty() ? hashed() : overlay());
-        } finally {
-            hashed().requireSteady();
-        }
+        CheckedProgram checked = Verifier.check(source(), settings.isEmpty() ? files() : overlay());
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(checked.warnings(), stderr());
         }
@@ -98,9 +97,17 @@ final class ProgramOptions {
         return Examples.named(program).isPresent() ? new byte[0] : Setup.attempt(() -> Files.readAllBytes(jarFile()));
     }
 
+    /** Has other cores hash the input's files, once, for {@link #inputHashes}. */
+    synchronized CompletableFuture<Map<String, String>> startHashing() {
+        if (hashes == null) {
+            hashes = CompletableFuture.supplyAsync(() -> InputHasher.hash(files()));
+        }
+        return hashes;
+    }
+
     /** Describes the input. Every check, earlier or later, is given just those bytes. */
     InputHashes inputHashes() {
-        Map<String, String> ofFiles = hashed().hashes();
+        Map<String, String> ofFiles = startHashing().join();
         return settings.isEmpty()
                 ? new InputHashes(ofFiles)
                 : new InputHashes(
@@ -115,6 +122,11 @@ final class ProgramOptions {
         if (settings.isEmpty()) {
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
         }
+    }
+
+    /** Adds a run's results to the input's files. It must come before the check. */
+    synchronized void addResults(ClusterClient client, List<SavedResult> results) {
+        withResults = new ResultsInput(client, results, input == null ? MemoryInput.EMPTY : listed());
     }
 
     PrintWriter stderr() {
@@ -149,28 +161,25 @@ final class ProgramOptions {
         return Path.of(program);
     }
 
-    private synchronized HashedInput hashed() {
-        if (hashed == null) {
-            hashed = new HashedInput(listed());
-        }
-        return hashed;
-    }
-
     private synchronized SettingsOverlay overlay() {
         if (overlay == null) {
-            overlay = new SettingsOverlay(hashed(), settings);
+            overlay = new SettingsOverlay(files(), settings);
         }
         return overlay;
     }
 
-    private synchronized Input listed() {
+    private synchronized RandomAccessInput files() {
+        return withResults != null ? withResults : listed();
+    }
+
+    private synchronized RandomAccessInput listed() {
         if (listed == null) {
             listed = input();
         }
         return listed;
     }
 
-    private Input input() {
+    private RandomAccessInput input() {
         if (input != null) {
             return new FolderInput(input);
         }

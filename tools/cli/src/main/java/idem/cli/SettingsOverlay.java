@@ -1,9 +1,10 @@
 package idem.cli;
 
 import idem.api.Csv;
-import idem.api.Input;
 import idem.api.InputFile;
 import idem.cluster.transport.Sha256;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * An input whose {@code settings.csv} has the values of {@code --set} in place of its own. Its other rows and columns stay, and
  * so does its separator, which says how its numbers are written.
  */
-final class SettingsOverlay implements Input {
+final class SettingsOverlay implements RandomAccessInput {
     private static final String FILE = "settings.csv";
     private static final String KEY = "key";
     private static final String VALUE = "value";
@@ -29,11 +30,11 @@ final class SettingsOverlay implements Input {
     private static final Pattern HEADER = Pattern.compile("(?im)^(?=.*key)(?=.*value).*?(?:key|value)[\" ]*([,;\t|])");
     private static final int MOST_BYTES_BEFORE_ROWS = 1 << 16;
 
-    private final Input base;
+    private final RandomAccessInput base;
     private final List<String> files;
     private final byte[] table;
 
-    SettingsOverlay(Input base, Map<String, String> settings) {
+    SettingsOverlay(RandomAccessInput base, Map<String, String> settings) {
         this.base = base;
         Optional<InputFile> own = base.has(FILE) ? Optional.of(base.file(FILE)) : Optional.empty();
         files = Stream.concat(
@@ -50,8 +51,8 @@ final class SettingsOverlay implements Input {
     }
 
     @Override
-    public byte[] bytes(String file) {
-        return file.equals(FILE) ? table.clone() : base.bytes(file);
+    public FileContent open(String file) {
+        return file.equals(FILE) ? FileContent.of(table) : base.open(file);
     }
 
     /** Turns the hashes of the base's files into those of what a program sees. */

@@ -3,7 +3,12 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -32,6 +37,12 @@ final class SubmitCommand extends Subcommand {
     @Mixin
     private BookingOptions options = new BookingOptions();
 
+    @Option(
+            names = "--input-from",
+            paramLabel = "RUN",
+            description = "Adds the results of a run that is done to the input. They are read where they lie.")
+    private @Nullable String inputFrom;
+
     @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
     private boolean detach;
 
@@ -42,12 +53,33 @@ final class SubmitCommand extends Subcommand {
                     "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
         }
         RunOptions booking = options.booking();
+        if (inputFrom != null) {
+            try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
+                program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
+                return submit(Candidate.of(program), booking, client);
+            }
+        }
         // The check takes a second or more, and so does finding the leader of a large cluster.
         try (var check = new Background<>("check", () -> Candidate.of(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
                 var _ = new Background<>("find-leader", client::status)) {
             return submit(check.join(), booking, client);
         }
+    }
+
+    /** The results of a run that has stopped short depend on when it did, so they are no input. */
+    private List<SavedResult> resultsOf(RunOption earlier, ClusterClient client) throws IOException {
+        ClusterStatus status = client.status();
+        earlier.checkAgainst(new SubmissionLog(cluster.folder()), status);
+        RunStatus run = earlier.find(status);
+        if (run.verdict() != Phase.FINISHED) {
+            throw CommandException.badUsage(
+                    "--input-from needs a run that is done, but run " + run.id()
+                            + (run.phase() == Phase.RUNNING
+                                    ? " is not yet; see `idem wait`"
+                                    : " failed or was cancelled; to use what it saved, fetch that with `idem results`, and give it to --input"));
+        }
+        return client.results(run.id());
     }
 
     private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {

@@ -2,8 +2,8 @@ package idem.cli;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
-import idem.cli.manifest.HashedInput;
 import idem.cli.manifest.Hashes;
+import idem.cli.manifest.InputHasher;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ProgramMatch;
 import idem.cli.manifest.Suspects;
@@ -259,6 +259,6 @@ final class VerifyCommand extends Subcommand {
         if (!Files.isDirectory(folder)) {
             throw CommandException.badUsage(folder + " is not a folder; give --out the run's results, or leave it out");
         }
-        return new HashedInput(new FolderInput(folder)).hashes();
+        return InputHasher.hash(new FolderInput(folder));
     }
 }

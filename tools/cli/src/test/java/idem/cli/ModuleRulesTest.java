@@ -104,6 +104,8 @@ class ModuleRulesTest {
                         "RatisReplica",
                         "BlobFolder",
                         "Node",
+                        "NodeInput",
+                        "ChunkCache",
                         "WarmUp",
                         "WarmUpRun",
                         "Workers",

@@ -47,8 +47,8 @@ class TrueRecordsTest {
                 .isEqualTo(manifest.results().get("echo.txt"));
 
         Invocation verify = echo("verify");
-        assertThat(verify.err()).contains("rates.csv: changed while it was in use");
-        assertThat(verify.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+        assertThat(verify.out()).contains("rates.csv");
+        assertThat(verify.exitCode()).isEqualTo(ExitCode.RUN_FAILED);
     }
 
     @Test

@@ -46,6 +46,11 @@ public abstract class Activity {
     /** Implements {@link idem.api.Idem#task}. */
     public abstract Future<?> task(Function<?, ?> function, @Nullable Object argument);
 
+    /** {@return where the files of the run's input have their bytes} */
+    public InputReader input() {
+        return InputReader.NONE;
+    }
+
     /**
      * Takes what the program prints or logs. It must neither fail nor run any of the program's code.
      *

@@ -7,10 +7,14 @@ import java.util.List;
  * program's records, so their names and components are in the histories of the objects that get them.
  */
 public final class TableValues {
+    /** The binary name of the class of the files that an {@link InputReader} reads. */
+    public static final String STORED_FILE = "idem.api.StoredFile";
+
     /** Binary names, since some of the classes are not public, and most runs need load none. */
     public static final List<String> NAMES = List.of(
             "idem.api.InputFile",
             "idem.api.HeldFile",
+            STORED_FILE,
             "idem.api.Split",
             "idem.api.CsvSplit",
             "idem.api.CsvHeader",

@@ -36,7 +36,7 @@ public final class Rollup implements Program {
     }
 
     public interface Reader {
-        Future<Map<Key, Total>> sum(InputFile file, Split split);
+        Future<Map<Key, Total>> sum(Split split);
     }
 
     public interface Report {
@@ -63,16 +63,17 @@ public final class Rollup implements Program {
         int next = 0;
         for (String name : names) {
             InputFile file = wiring.input().file(name);
-            for (Split split : Table.splits(file, 1024L * sizes.get("split_kib", 1, 1024), "region", "date", "loss")) {
-                report.add(readers[next++ % readers.length].sum(file.only(split), split));
+            for (Split split :
+                    Table.splits(file, 1024L * sizes.get("split_kib", 1, 16_384), "region", "date", "loss")) {
+                report.add(readers[next++ % readers.length].sum(split));
             }
         }
         report.publish();
     }
 
-    private static Future<Map<Key, Total>> sum(InputFile file, Split split) {
+    private static Future<Map<Key, Total>> sum(Split split) {
         Map<Key, Total> totals = new HashMap<>();
-        Table rows = Table.open(file, split);
+        Table rows = Table.open(split);
         while (rows.next()) {
             Total claim =
                     rows.isEmpty("loss") ? new Total(1, 1, BigDecimal.ZERO) : new Total(1, 0, rows.decimal("loss"));

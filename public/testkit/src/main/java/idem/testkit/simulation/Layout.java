@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.api.spi.InputReader;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
@@ -19,11 +20,14 @@ public final class Layout {
     volatile Consumer<LogMessage> log = _ -> {};
 
     private final Submission submission;
+    private final InputReader input;
     private final String planSha256;
     private final Map<Integer, LoadedProgram> loaded = new ConcurrentHashMap<>();
     private final Map<String, Optional<String>> objections = new ConcurrentHashMap<>();
 
-    Layout(Submission submission) {
+    /** One thread runs all the nodes, and can't wait for a chunk, so they read the {@code input} where the wiring did. */
+    Layout(Submission submission, InputReader input) {
+        this.input = input;
         this.submission = submission;
         planSha256 = Storage.sha256(submission.plan());
     }
@@ -50,6 +54,6 @@ public final class Layout {
 
     public LoadedProgram loadedOn(int node) {
         return loaded.computeIfAbsent(
-                node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message)));
+                node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message), _ -> input));
     }
 }

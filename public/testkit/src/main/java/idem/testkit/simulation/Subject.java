@@ -35,6 +35,6 @@ public final class Subject {
     }
 
     public Layout inShards(int shards) {
-        return layouts.computeIfAbsent(shards, _ -> new Layout(Submission.inShards(program, shards)));
+        return layouts.computeIfAbsent(shards, _ -> new Layout(Submission.inShards(program, shards), program.input()));
     }
 }

@@ -54,6 +54,7 @@ class UncheckedProgramTest {
                 checked.statics(),
                 checked.objects(),
                 checked.requests(),
+                checked.input(),
                 checked.warnings(),
                 checked.originals());
     }

@@ -103,6 +103,7 @@ class ForgedProgramsTest {
                 program.statics(),
                 objects,
                 program.requests(),
+                program.input(),
                 program.warnings(),
                 originals);
     }

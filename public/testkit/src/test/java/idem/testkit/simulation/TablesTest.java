@@ -92,7 +92,7 @@ class TablesTest {
             void count(InputFile file);
         }
 
-        record Part(InputFile file, Split[] splits) {}
+        record Part(Split[] splits) {}
 
         @Override
         public void wire(Wiring wiring) {
@@ -115,10 +115,10 @@ class TablesTest {
             int rows = 0;
             StringBuilder seen = new StringBuilder();
             for (Split split : Table.splits(file, 1, "region")) {
-                Future<Integer> count = Idem.task(Copies::count, new Part(file.only(split), new Split[] {split}));
+                Future<Integer> count = Idem.task(Copies::count, new Part(new Split[] {split}));
                 rows += count.get();
                 for (Object object :
-                        List.of(file, split, Table.open(file, split), COLUMNS[0], TableWriter.of("t.csv", COLUMNS))) {
+                        List.of(file, split, Table.open(split), COLUMNS[0], TableWriter.of("t.csv", COLUMNS))) {
                     seen.append(" ").append(object).append(" ").append(object.hashCode());
                 }
                 seen.append(split.toString()).append(" ").append(file.hashCode());
@@ -127,7 +127,7 @@ class TablesTest {
         }
 
         private static Integer count(Part part) {
-            return Table.open(part.file(), part.splits()[0]).texts("region").length;
+            return Table.open(part.splits()[0]).texts("region").length;
         }
 
         private record Copying(Table rows, TableWriter table, String name, Publisher results) implements Copier {

@@ -29,6 +29,9 @@ final class ReplicationCheck {
     /** A copy that was read back so lately, as each is when it is written, is not read again. */
     private static final Duration READ_WITHIN = Duration.ofSeconds(10);
 
+    /** Gigabytes take long to store, and reading the first of them back would take as long again, so they are allowed more. */
+    private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
     /** If a commit takes longer, the holders are asked again before anybody is told that it may drop its bytes. */
     private static final long STALE_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -111,11 +114,13 @@ final class ReplicationCheck {
 
         CompletableFuture<Void> ask() {
             List<NodeRecord> nodes = term.ledger().roster().disks();
+            Duration readWithin = READ_WITHIN.plusSeconds(
+                    blobs.stream().mapToLong(BlobRef::size).sum() / SLOWEST_BYTES_PER_SECOND);
             Holders.byDisk(blobs).subMap(0, nodes.size()).forEach((disk, held) -> {
                 NodeRecord node = nodes.get(disk);
                 if (node.isLive()) {
                     awaited++;
-                    var _ = holders.ask(node.asDisk(), held, READ_WITHIN)
+                    var _ = holders.ask(node.asDisk(), held, readWithin)
                             .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
                 }
             });

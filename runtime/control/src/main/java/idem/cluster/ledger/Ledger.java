@@ -7,11 +7,13 @@ import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -41,6 +43,8 @@ public record Ledger(
 
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
     static final int TRACES_KEPT = 16;
+
+    private static final int INPUTS_KEPT = 2;
 
     public Ledger apply(Entry entry) {
         long next = version + 1;
@@ -213,7 +217,23 @@ public record Ledger(
 
     private Ledger advancedTo(RunRecord advanced) {
         Ledger next = with(advanced);
-        return advanced.isRunning() ? next : next.withoutUnwantedMoves().withoutOldTraces(advanced.id());
+        return advanced.isRunning()
+                ? next
+                : next.withoutOldInput(advanced.id()).withoutUnwantedMoves().withoutOldTraces(advanced.id());
+    }
+
+    /** The input of the latest runs to have stopped stays, so that a run with much the same need not send it again. */
+    private Ledger withoutOldInput(long justStopped) {
+        Set<Long> old = runs.reversed().stream()
+                .filter(run -> !run.isRunning() && !run.state().input().isEmpty())
+                .map(RunRecord::id)
+                .sorted(Comparator.comparing(id -> id != justStopped))
+                .skip(INPUTS_KEPT)
+                .collect(Collectors.toSet());
+        List<RunRecord> next = runs.stream()
+                .map(run -> old.contains(run.id()) ? run.with(run.state().withInput(List.of())) : run)
+                .toList();
+        return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }
 
     private Ledger withoutOldTraces(long justStopped) {

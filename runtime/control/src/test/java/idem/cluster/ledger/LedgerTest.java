@@ -61,6 +61,24 @@ class LedgerTest {
     }
 
     @Test
+    void inputStaysForRunningRunsAndTwoThatHaveStopped() {
+        Ledger ledger = Ledger.EMPTY;
+        for (int run = 1; run <= 5; run++) {
+            ledger = submit(
+                    ledger,
+                    "t" + run,
+                    RunState.submitted(blob("plan"), List.of(), 1).withInput(List.of(blob("chunk-" + run))));
+        }
+        for (int run : new int[] {2, 3, 4, 1}) {
+            ledger = ledger.apply(new Entry.Advance(run, new RunCommand.Cancel()));
+        }
+        assertThat(ledger.durableBlobs())
+                .map(BlobRef::sha256)
+                .filteredOn(name -> name.startsWith("chunk"))
+                .containsExactlyInAnyOrder("chunk-1", "chunk-4", "chunk-5");
+    }
+
+    @Test
     void eachLifeHasANewNumberAndARepeatedJoinDoesNot() {
         Ledger first = join(join(Ledger.EMPTY, 1, "a"), 1, "a");
         assertThat(first.roster().disks()).map(NodeRecord::node).containsExactly(0);

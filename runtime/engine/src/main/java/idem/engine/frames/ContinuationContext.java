@@ -93,6 +93,12 @@ public final class ContinuationContext {
         fuel = 0;
     }
 
+    /** Lets the yield test abort code that is blocked where it can't be suspended. The next poll asks again. */
+    public void pollWhileBlocked() {
+        var _ = refuelAndAsk();
+        pollSoon();
+    }
+
     void nudge() {
         nudged = true;
     }

@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.futures.ValueDivergence;
 import idem.engine.plan.GraphRules;
+import idem.verifier.input.UnreadableInputError;
 import idem.verifier.runtime.Exceptions;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
@@ -63,7 +64,7 @@ final class MachineErrors {
         if (thrown instanceof StackOverflowError) {
             return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
         }
-        if (thrown instanceof GraphRules.Breach) {
+        if (thrown instanceof GraphRules.Breach || thrown instanceof UnreadableInputError) {
             return String.valueOf(thrown.getMessage());
         }
         if (thrown instanceof ValueDivergence) {

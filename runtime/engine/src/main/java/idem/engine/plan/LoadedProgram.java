@@ -1,10 +1,12 @@
 package idem.engine.plan;
 
+import idem.api.spi.InputReader;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Protocols;
 import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
+import idem.engine.ports.BlobRef;
 import idem.engine.trace.Naming;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
@@ -13,9 +15,11 @@ import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +37,24 @@ public final class LoadedProgram implements Naming {
     private final ResumePoints resumePoints;
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
+    private final InputReader input;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
 
-    /** Loads a program whose log is dropped. */
+    /** Loads a program whose log is dropped, and whose objects read no input. */
     public LoadedProgram(byte[] encodedPlan) {
-        this(encodedPlan, _ -> {});
+        this(encodedPlan, _ -> {}, _ -> InputReader.NONE);
     }
 
-    /** Takes the port for its log, which any worker may call, and which must not block or throw. A replay repeats messages. */
-    public LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log) {
+    /**
+     * Loads a program with its ports, which any worker may call.
+     *
+     * @param log must not block or throw; a replay repeats messages
+     * @param openInput is given {@link Plan#input}
+     */
+    public LoadedProgram(
+            byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput) {
         this.log = log;
         Plan plan = Plan.decode(encodedPlan);
         names = plan.names();
@@ -58,6 +69,7 @@ public final class LoadedProgram implements Naming {
         protocols = new Protocols(loader, plan.checked().keySet());
         resumePoints = new ResumePoints(loader);
         rules = new GraphRules(plan);
+        input = openInput.apply(plan.input());
     }
 
     /** Passes on a message that the calling thread's program code has just written. */
@@ -140,6 +152,10 @@ public final class LoadedProgram implements Naming {
                 .filter(id -> shardOf[id] == shard)
                 .mapToObj(names::get)
                 .toList();
+    }
+
+    public InputReader input() {
+        return input;
     }
 
     public StaticObjects statics() {

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.engine.ports.BlobRef;
 import idem.engine.wire.Deflation;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.SortedMap;
  * @param firstPack by shard: the first of the packs that hold its initial state
  * @param lastPack by shard: the last of them
  * @param patterns of the results that each object may publish, by id
+ * @param input the chunks of each file that objects may read, by its name
  */
 public record Plan(
         Map<String, byte[]> checked,
@@ -25,7 +27,8 @@ public record Plan(
         int childShards,
         int[] firstPack,
         int[] lastPack,
-        SortedMap<Integer, List<String>> patterns) {
+        SortedMap<Integer, List<String>> patterns,
+        SortedMap<String, List<BlobRef>> input) {
     private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 
     public static Plan decode(byte[] encoded) {

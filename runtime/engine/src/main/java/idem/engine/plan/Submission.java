@@ -5,6 +5,7 @@ import idem.engine.partition.Colocation;
 import idem.engine.partition.Partition;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.partition.ShardGranularity;
+import idem.engine.ports.BlobRef;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringRequest;
@@ -18,8 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A checked program as the blobs that a run starts from. Its input is not among them: whatever the wiring kept of it is
- * in the objects.
+ * A checked program as the blobs that a run starts from. The files that its objects read are not among them, but the
+ * plan names their chunks.
  *
  * @param originals what a leader needs for its {@link SecondCheck}
  */
@@ -50,8 +51,14 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
     /** Prepares a program for a cluster of {@code nodes}, which have {@code cores} in all.
      *
      * @param onPack is given each of the packs as soon as it is made, on any thread, so that storing it can begin
+     * @param input gives {@link Plan#input}; it is asked last, so that it can be stored while the packs are made
      */
-    public static Submission of(CheckedProgram program, int nodes, int cores, Consumer<byte[]> onPack) {
+    public static Submission of(
+            CheckedProgram program,
+            int nodes,
+            int cores,
+            Consumer<byte[]> onPack,
+            Supplier<SortedMap<String, List<BlobRef>>> input) {
         int many = Math.clamp((long) cores * SHARDS_PER_CORE, SHARDS_PER_CORE, MOST_SHARDS);
         int few = Math.min(Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE), MOST_SHARDS);
         List<int[]> senders = sendersIn(program);
@@ -64,17 +71,18 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         int filled =
                 together == Together.NONE ? wanted : Math.min(wanted, Colocation.mostShards(senders, started, nodes));
         return inShards(
-                program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), together, onPack);
+                program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), together, onPack, input);
     }
 
-    /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. */
+    /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. Its plan names no input. */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
         return inShards(
                 program,
                 wantedShards,
                 () -> Partition.of(sendersIn(program), wantedShards, wantedShards),
                 Together.NONE,
-                _ -> {});
+                _ -> {},
+                TreeMap::new);
     }
 
     /** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */
@@ -87,7 +95,8 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
             int wantedShards,
             Supplier<Partition> cut,
             Together together,
-            Consumer<byte[]> onPack) {
+            Consumer<byte[]> onPack,
+            Supplier<SortedMap<String, List<BlobRef>>> input) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program.suspendable(), program.loader()));
         Partition partition = cut.get();
         var writer = new InitialImages(program, partition);
@@ -101,7 +110,8 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
                 wantedShards,
                 packing.firstPack(),
                 packing.lastPack(),
-                patternsIn(program));
+                patternsIn(program),
+                input.get());
         PlacementOrder line = partition.line();
         if (together != Together.NONE
                 && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {

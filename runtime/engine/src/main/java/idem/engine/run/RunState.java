@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param trace what the results waited for, which has no bearing on anything else
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
  * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
+ * @param input the chunks of the files that its objects read; they stay for a while once it has stopped, for later runs
  */
 public record RunState(
         @Tag(1) Phase phase,
@@ -29,7 +30,8 @@ public record RunState(
         @Tag(6) List<SavedResult> results,
         @Tag(7) RunTrace trace,
         @Tag(8) @Nullable BlobRef outcome,
-        @Tag(9) String error) {
+        @Tag(9) String error,
+        @Tag(11) List<BlobRef> input) {
 
     /** Ends the error of a run whose replay disagrees with a saved result. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
@@ -45,15 +47,20 @@ public record RunState(
                 List.of(),
                 RunTrace.EMPTY,
                 null,
-                "");
+                "",
+                List.of());
     }
 
     public RunState along(PlacementOrder firstLine) {
-        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error);
+        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error, input);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
-        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
+        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error, input);
+    }
+
+    public RunState withInput(List<BlobRef> chunks) {
+        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, chunks);
     }
 
     public RunState withResults(List<SavedResult> nextResults) {
@@ -65,13 +72,22 @@ public record RunState(
         return with(course, ResultList.of(results).adding(more));
     }
 
-    /** Changes the references to the results and the outcome, which must go on naming the same bytes. */
+    /** Changes the references to the results, the outcome and the input, which must go on naming the same bytes. */
     public RunState withSavedBlobs(UnaryOperator<BlobRef> change) {
         List<SavedResult> next = results.stream()
                 .map(result -> new SavedResult(result.name(), change.apply(result.blob())))
                 .toList();
         return new RunState(
-                phase, plan, packs, line, course, next, trace, outcome == null ? null : change.apply(outcome), error);
+                phase,
+                plan,
+                packs,
+                line,
+                course,
+                next,
+                trace,
+                outcome == null ? null : change.apply(outcome),
+                error,
+                input.stream().map(change).toList());
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -95,7 +111,8 @@ public record RunState(
                 results,
                 RunTrace.EMPTY,
                 outcome,
-                error);
+                error,
+                List.of());
     }
 
     /**
@@ -140,6 +157,7 @@ public record RunState(
             blobs.add(plan);
             blobs.addAll(packs);
         }
+        blobs.addAll(input);
         return blobs;
     }
 
@@ -173,7 +191,7 @@ public record RunState(
     }
 
     private RunState with(ExecutionState nextCourse, List<SavedResult> nextResults) {
-        return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error);
+        return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error, input);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -186,6 +204,7 @@ public record RunState(
                 List.copyOf(results),
                 trace,
                 finalOutcome,
-                why);
+                why,
+                input);
     }
 }

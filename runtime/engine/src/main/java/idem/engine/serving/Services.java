@@ -6,6 +6,7 @@ import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
 import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
 import idem.api.spi.Misuse;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
@@ -149,6 +150,11 @@ public final class Services extends Activity {
             ContinuationContext.current().pollSoon();
         }
         return future;
+    }
+
+    @Override
+    public InputReader input() {
+        return population.program().input();
     }
 
     @Override

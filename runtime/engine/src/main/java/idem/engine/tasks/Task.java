@@ -2,6 +2,7 @@ package idem.engine.tasks;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.spi.InputReader;
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
 import idem.engine.futures.FutureName;
@@ -47,6 +48,11 @@ class Task extends TaskActivity implements Comparable<Task> {
         this.function = function;
         this.argument = argument;
         argumentWords = argument.length;
+    }
+
+    @Override
+    public InputReader input() {
+        return requireNonNull(program).input();
     }
 
     @Override

@@ -11,6 +11,7 @@ import idem.verifier.Verifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,11 @@ import org.junit.jupiter.api.Test;
 class RingStartTest {
     private static final int NODES = 50;
     private static final Submission RING = Submission.of(
-            Verifier.check(ProgramSource.ofClass(Relay.class), MemoryInput.ofText(Map.of())), NODES, NODES, _ -> {});
+            Verifier.check(ProgramSource.ofClass(Relay.class), MemoryInput.ofText(Map.of())),
+            NODES,
+            NODES,
+            _ -> {},
+            TreeMap::new);
 
     public static final class Relay implements Program {
         private static final int RUNNERS = 24;

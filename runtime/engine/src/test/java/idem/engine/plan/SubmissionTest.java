@@ -8,6 +8,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SubmissionTest {
@@ -21,6 +22,7 @@ class SubmissionTest {
     @Test
     void theLargestClusterGetsABoundedNumberOfShards() {
         CheckedProgram program = Verifier.check(ProgramSource.ofClass(Idle.class), MemoryInput.EMPTY);
-        assertThat(Submission.of(program, 1_000, 64_000, _ -> {}).shards()).isBetween(8_000, 10_000);
+        assertThat(Submission.of(program, 1_000, 64_000, _ -> {}, TreeMap::new).shards())
+                .isBetween(8_000, 10_000);
     }
 }

@@ -24,6 +24,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.verifier.input.UnreadableInputError;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
@@ -33,11 +34,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -147,13 +150,14 @@ public final class ClusterClient implements AutoCloseable {
      * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        return submit(UUID.randomUUID(), RunOptions.NONE, name, program, jar, new InputHashes(inputHashes));
+        return submit(UUID.randomUUID(), RunOptions.NONE, name, program, jar, new InputHashes(inputHashes), _ -> {});
     }
 
     /**
      * Does the same for a caller that must know the run's identity beforehand. It must be new. If a run has the booking's key
      * already, this returns that run, whose identity is another.
      *
+     * @param onProgress hears, on any thread, how far the upload of the input has got
      * @throws KeyTakenException if that run is of another program or input
      */
     public long submit(
@@ -162,40 +166,62 @@ public final class ClusterClient implements AutoCloseable {
             String name,
             CheckedProgram program,
             byte[] jar,
-            InputHashes inputHashes) {
+            InputHashes inputHashes,
+            Consumer<UploadProgress> onProgress) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
                 .mapToInt(node -> node.who().cores())
                 .toArray();
-        Uploads uploads = new Uploads(blobs);
+        try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
+            return submit(
+                    identity,
+                    program,
+                    cores,
+                    jar,
+                    InputHashes.CODEC.encode(inputHashes),
+                    uploads,
+                    (storedJar, storedHashes) -> new Origin(
+                            name,
+                            storedJar,
+                            Origin.codeSha256Of(program),
+                            storedHashes,
+                            Runtime.version().toString(),
+                            Build.describe(),
+                            System.currentTimeMillis(),
+                            booking));
+        }
+    }
+
+    private long submit(
+            UUID identity,
+            CheckedProgram program,
+            int[] cores,
+            byte[] jar,
+            byte[] inputHashes,
+            Uploads uploads,
+            BiFunction<BlobRef, BlobRef, Origin> originOf) {
         uploads.start(jar);
-        byte[] inputs = InputHashes.CODEC.encode(inputHashes);
-        uploads.start(inputs);
-        Submission submission =
-                Submission.of(program, cores.length, IntStream.of(cores).sum(), uploads::start);
-        uploads.start(submission.plan());
-        uploads.start(submission.originals());
-        List<byte[]> contents = Stream.concat(
-                        Stream.of(jar, inputs, submission.plan()), submission.packsAndOriginals().stream())
-                .toList();
+        uploads.start(inputHashes);
+        Submission submission;
+        List<byte[]> contents;
         List<BlobRef> stored;
         try {
+            submission = Submission.of(
+                    program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
+            uploads.start(submission.plan());
+            uploads.start(submission.originals());
+            contents = Stream.concat(
+                            Stream.of(jar, inputHashes, submission.plan()), submission.packsAndOriginals().stream())
+                    .toList();
             stored = await(uploads, contents);
         } catch (ClusterException e) {
             throw giveUp(uploads, e);
         }
         for (int attempt = 1; ; attempt++) {
-            Origin origin = new Origin(
-                    name,
-                    stored.get(0),
-                    Origin.codeSha256Of(program),
-                    stored.get(1),
-                    Runtime.version().toString(),
-                    Build.describe(),
-                    System.currentTimeMillis(),
-                    booking);
+            Origin origin = originOf.apply(stored.get(0), stored.get(1));
             RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
-                    .along(submission.line());
+                    .along(submission.line())
+                    .withInput(uploads.input().stored());
             switch (record(new Request.Submit(identity.toString(), origin, state))) {
                 case Reply.Submitted submitted -> {
                     return submitted.run();
@@ -450,11 +476,21 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     private List<BlobRef> await(Uploads uploads, List<byte[]> contents) {
+        awaitInput(uploads);
         long bytes = uploads.bytes();
         return contents.stream()
                 .map(content ->
                         transfer(blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
                 .toList();
+    }
+
+    private SortedMap<String, List<BlobRef>> awaitInput(Uploads uploads) {
+        try {
+            transfer(uploads.input().transfer(), InputUpload.MOST_BYTES_AT_ONCE, "store the input", uploads::holdIfDue);
+        } catch (ClusterException e) {
+            throw e.getCause() instanceof UnreadableInputError unreadable ? unreadable.asRefusal() : e;
+        }
+        return uploads.input().chunksByFile();
     }
 
     private void startAgain(Uploads uploads, List<BlobRef> lacking, int attempt) {
@@ -472,7 +508,6 @@ public final class ClusterClient implements AutoCloseable {
         if (isSurelyAbsent(identity)) {
             return giveUp(uploads, why);
         }
-        uploads.stop();
         return new UnconfirmedSubmissionException(identity, why);
     }
 

@@ -5,6 +5,7 @@ import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.input.ChunkCache;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.BadSetupException;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
+ * input-cache/   see {@link ChunkCache}
  * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
  */
@@ -142,6 +144,11 @@ final class DataFolder implements AutoCloseable {
         var opened = new BlobFolder(blobs(), nanoClock);
         blobsOpened = true;
         return opened;
+    }
+
+    ChunkCache openInputCache(long heapBytes) {
+        return new ChunkCache(
+                root.resolve("input-cache"), new DurableFiles(blobs()), root.toFile()::getUsableSpace, heapBytes);
     }
 
     ResultIndex openIndex() throws IOException {

@@ -11,19 +11,25 @@ import java.util.function.LongSupplier;
  * run would queue behind a slice of every busy shard on the node. It is thread-safe.
  */
 final class FairPool implements AutoCloseable {
+    /** Each has a stack, and perhaps a chunk of input on its way. */
+    private static final int MOST_SPARE_THREADS = 64;
+
     private final ThreadPoolExecutor pool;
+    private final int threads;
     private final LongSupplier nanoClock;
     private final FairShares shares = new FairShares();
     private final AtomicInteger waitingOfLightRuns = new AtomicInteger();
+    private int blocked;
 
     /** Takes a pool whose queue keeps tasks in their natural order. */
     FairPool(ThreadPoolExecutor pool, LongSupplier nanoClock) {
         this.pool = pool;
         this.nanoClock = nanoClock;
+        threads = pool.getCorePoolSize();
     }
 
     int threads() {
-        return pool.getCorePoolSize();
+        return threads;
     }
 
     boolean hasWaitingTasks() {
@@ -49,9 +55,28 @@ final class FairPool implements AutoCloseable {
         return task -> new Turn(account, task).queue();
     }
 
+    /** Has one of its threads wait for something, while a spare one takes its place. */
+    void block(Runnable wait) {
+        try {
+            countBlocked(1);
+            wait.run();
+        } finally {
+            countBlocked(-1);
+        }
+    }
+
     @Override
     public void close() {
         pool.shutdownNow();
+    }
+
+    /** A thread that is one too many ends once it has finished its task. */
+    private synchronized void countBlocked(int change) {
+        blocked += change;
+        int size = threads + Math.min(blocked, MOST_SPARE_THREADS);
+        pool.setMaximumPoolSize(Math.max(size, pool.getCorePoolSize()));
+        pool.setCorePoolSize(size);
+        pool.setMaximumPoolSize(size);
     }
 
     private final class Turn implements Runnable, Comparable<Turn> {

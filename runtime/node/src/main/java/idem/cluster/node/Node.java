@@ -6,6 +6,7 @@ import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.input.NodeInput;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.logs.NodeLogs;
 import idem.cluster.membership.Membership;
@@ -62,6 +63,7 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final WarmUp warmUp;
     private final NodeLogs logs;
+    private final NodeInput input;
 
     private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
@@ -142,6 +144,11 @@ public final class Node implements AutoCloseable {
                 new Calls(transport),
                 transport.loop(),
                 System::currentTimeMillis);
+        input = new NodeInput(
+                data.openInputCache(Runtime.getRuntime().maxMemory() / 32),
+                transport,
+                member.membership().directory()::live,
+                workers::block);
         watchdog = new Watchdog(
                 settings,
                 data,
@@ -208,6 +215,7 @@ public final class Node implements AutoCloseable {
         member.close();
 
         workers.close();
+        input.close();
         data.close();
     }
 
@@ -216,6 +224,7 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         Consumer<LogMessage> log = logs.sinkOf(run);
+        NodeInput.Session files = input.open(blobs);
         RunHost host = new RunHost(
                 node,
                 plan,
@@ -225,7 +234,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> new LoadedProgram(code, log));
+                code -> new LoadedProgram(code, log, files::readerOf));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -236,14 +245,17 @@ public final class Node implements AutoCloseable {
                 share,
                 host::tick,
                 new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
-        return new Machine.Hosted(host, () -> workers.forget(run, share));
+        return new Machine.Hosted(host, () -> {
+            files.close();
+            workers.forget(run, share);
+        });
     }
 
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
                 metrics(),
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
-                member.shortage().orElse(""));
+                member.shortage().or(input::longWait).orElse(""));
     }
 
     private Reply inventory(ResultIndex index) {
@@ -266,6 +278,7 @@ public final class Node implements AutoCloseable {
 
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
+        counters.putAll(input.counters());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }

@@ -91,6 +91,11 @@ final class Workers implements AutoCloseable {
         return new Load(guard.weigh(heapPercentOfInterest), ticks.isEmpty() ? 0 : (int) (100 * busyShare));
     }
 
+    /** See {@link FairPool#block}. */
+    void block(Runnable wait) {
+        pool.block(wait);
+    }
+
     RunWorkers share() {
         return new RunWorkers(pool);
     }

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FairPoolTest {
     @Test
@@ -32,6 +34,21 @@ class FairPoolTest {
             release.complete(null);
             last.join();
             assertThat(order).containsExactly("light", "first", "second");
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aSpareThreadTakesThePlaceOfOneThatIsBlocked() throws Exception {
+        ThreadPoolExecutor threads = Workers.threads(1);
+        try (var pool = new FairPool(threads, System::nanoTime)) {
+            Executor run = pool.newAccount();
+            var arrival = new CompletableFuture<Void>();
+            CompletableFuture<Void> waiter = CompletableFuture.runAsync(() -> pool.block(arrival::join), run);
+            run.execute(() -> arrival.complete(null));
+
+            waiter.get();
+            assertThat(threads.getMaximumPoolSize()).isOne();
         }
     }
 

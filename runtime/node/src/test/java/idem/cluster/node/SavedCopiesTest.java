@@ -148,7 +148,8 @@ class SavedCopiesTest {
                 List.of(new SavedResult("result", blob)),
                 RunTrace.EMPTY,
                 null,
-                "");
+                "",
+                List.of());
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;

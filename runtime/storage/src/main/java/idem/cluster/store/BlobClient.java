@@ -5,6 +5,7 @@ import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -16,8 +17,17 @@ public final class BlobClient implements AutoCloseable {
     /** A small blob's time goes on connecting and syncing, so more of those go at once, but not so many as to swamp a disk. */
     private static final int LEAST_BYTES_PER_PUT = BlobRequest.PIECE_BYTES / 4;
 
+    /** A disk that takes longer to say whether it has a blob is taken not to. */
+    private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A disk reads its copy back before it says that it has one, unless it has done so this lately. */
+    private static final Duration READ_WITHIN = Duration.ofMinutes(10);
+
     /** A put or a fetch, whose {@code progress} grows for as long as it is getting anywhere. */
     public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
+
+    /** A blob that is on a quorum, and whether it had to be sent for that. */
+    public record Stored(BlobRef blob, boolean wasSent) {}
 
     private final Disks disks;
     private final Operations operations;
@@ -35,12 +45,22 @@ public final class BlobClient implements AutoCloseable {
                 content -> puts.admit(
                         put,
                         Math.clamp(bytes.length, LEAST_BYTES_PER_PUT, BlobRequest.PIECE_BYTES),
-                        () -> new Put(
-                                put,
-                                disks,
-                                content,
-                                () -> disks.ringFor(content.sha256()),
-                                why -> put.result.completeExceptionally(new IOException(why))))));
+                        () -> put(put, content))));
+    }
+
+    /**
+     * Stores one of a long series of blobs, unless enough of the disks that it would go to have it. It hashes the bytes on the
+     * caller's thread, and completes only once the copies beyond the quorum have let go of them too.
+     */
+    public CompletableFuture<Stored> putUnlessHeld(byte[] bytes) {
+        Content content = Content.of(new RetentionClass.Durable(), bytes);
+        return operations.start(store -> store.when(findCopies(content), found -> {
+            if (disks.policy().quorum().isMetBy(found.holders())) {
+                store.result.complete(new Stored(found, false));
+            } else {
+                send(store, content);
+            }
+        }));
     }
 
     /** Keeps blobs that are not yet named from being collected for another while, if their holders can be reached. */
@@ -71,5 +91,35 @@ public final class BlobClient implements AutoCloseable {
     @Override
     public void close() {
         operations.close();
+    }
+
+    private CompletableFuture<BlobRef> findCopies(Content content) {
+        var blob = new BlobRef(content.sha256(), content.bytes().length, List.of());
+        CompletableFuture<BlobRef> found = CompletableFuture.completedFuture(blob);
+        for (Disk disk : disks.policy().target(content.shelf()).additions(List.of(), disks.ringFor(blob.sha256()))) {
+            CompletableFuture<List<String>> held = disks.loop()
+                    .limit(new Holders(disks).ask(disk, List.of(blob), READ_WITHIN), HOLD_TIMEOUT)
+                    .exceptionally(_ -> List.of());
+            found = found.thenCombine(
+                    held, (known, hashes) -> hashes.isEmpty() ? known : known.alsoOn(List.of(disk.id())));
+        }
+        return found;
+    }
+
+    private void send(Operation<Stored> store, Content content) {
+        var put = new Operation<BlobRef>(disks.loop());
+        store.atEnd(() -> put.result.cancel(false));
+        Put copies = put(put, content);
+        store.when(
+                put.result, blob -> store.when(copies.fullyHeld(), _ -> store.result.complete(new Stored(blob, true))));
+    }
+
+    private Put put(Operation<BlobRef> put, Content content) {
+        return new Put(
+                put,
+                disks,
+                content,
+                () -> disks.ringFor(content.sha256()),
+                why -> put.result.completeExceptionally(new IOException(why)));
     }
 }

@@ -47,6 +47,11 @@ public record DurableFiles(Path folder) {
         }
     }
 
+    /** Returns where the copy is, if there is one. */
+    public Path pathOf(String sha256) {
+        return copies().resolve(sha256);
+    }
+
     private Path copies() {
         return folder.resolve(BlobFolder.COPIES);
     }

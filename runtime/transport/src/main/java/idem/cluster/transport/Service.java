@@ -16,7 +16,9 @@ public enum Service {
     COORDINATOR(Lane.BULK),
     HOST(Lane.BULK),
 
-    BLOBS(Lane.BULK);
+    BLOBS(Lane.BULK),
+    /** Between the nodes that read the same chunks of input. */
+    INPUT(Lane.BULK);
 
     private final Lane lane;
 
@@ -26,7 +28,7 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS;
+        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT;
     }
 
     Lane lane() {

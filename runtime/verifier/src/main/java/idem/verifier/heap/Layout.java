@@ -1,5 +1,6 @@
 package idem.verifier.heap;
 
+import idem.api.Input;
 import idem.verifier.runtime.StableMap;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -76,10 +77,15 @@ public record Layout(Slot[] primitives, Slot[] references) {
         return fields;
     }
 
-    /** A table's index of addresses holds for one JVM and one set of objects. A copy makes its own. */
+    /**
+     * A hash table's index of addresses holds for one JVM and one set of objects, and the API's buffers of input can be read
+     * again. A copy makes its own.
+     */
     private static boolean isDerived(Field field) {
-        return field.getDeclaringClass() == StableMap.class.getSuperclass()
-                && Modifier.isTransient(field.getModifiers());
+        Class<?> owner = field.getDeclaringClass();
+        return Modifier.isTransient(field.getModifiers())
+                && (owner == StableMap.class.getSuperclass()
+                        || owner.getPackageName().equals(Input.class.getPackageName()));
     }
 
     private static int widthBytes(Class<?> type) {

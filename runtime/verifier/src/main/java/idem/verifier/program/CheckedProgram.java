@@ -1,6 +1,7 @@
 package idem.verifier.program;
 
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.input.RunInput;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
 import java.util.SortedMap;
@@ -15,6 +16,7 @@ import java.util.SortedMap;
  * @param statics what the static fields of those classes lead to, indexed before the wiring ran
  * @param objects in wiring order, so an object's id is its index
  * @param requests what the wiring sent, in the order sent
+ * @param input the files that those objects and requests name
  * @param warnings the forbidden instructions in its libraries, each of which fails if it is reached
  * @param originals what {@code classes} were made from
  */
@@ -25,5 +27,6 @@ public record CheckedProgram(
         StaticObjects statics,
         List<WiredObject> objects,
         List<WiringRequest> requests,
+        RunInput input,
         List<Refusal> warnings,
         Originals originals) {}

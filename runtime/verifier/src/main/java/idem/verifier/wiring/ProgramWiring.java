@@ -22,7 +22,6 @@ final class ProgramWiring extends Anonymous implements Wiring {
     private final StaticObjects statics;
     private final Findings findings;
     private final WiringActivity activity;
-    private final WiringInput input;
     private final List<Declaration> declarations = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
 
@@ -41,18 +40,17 @@ final class ProgramWiring extends Anonymous implements Wiring {
         }
     }
 
-    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity, WiringInput input) {
+    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity) {
         super("wiring");
         this.statics = statics;
         this.findings = findings;
         this.activity = activity;
-        this.input = input;
     }
 
     @Override
     public Input input() {
         activity.requireOpen();
-        return input;
+        return activity.input();
     }
 
     @Override
@@ -103,6 +101,7 @@ final class ProgramWiring extends Anonymous implements Wiring {
             state = both[0];
             ownStatics = (Object[]) both[1];
         }
+        copy.files().forEach(activity.input()::noteHandedOver);
         refuseUncopyable(declared.name, copy.uncopyable());
         int[] callees = new int[copy.references().size()];
         for (int i = 0; i < callees.length; i++) {

@@ -1,6 +1,7 @@
 package idem.verifier.wiring;
 
 import idem.api.Input;
+import idem.api.InputFile;
 import idem.api.Wiring;
 import idem.verifier.heap.DeepCopy;
 import idem.verifier.heap.Nature;
@@ -23,6 +24,7 @@ final class StateCopy {
     private final StaticObjects statics;
     private final List<WiredReference> references = new ArrayList<>();
     private final List<WiredPublisher> publishers = new ArrayList<>();
+    private final List<InputFile> files = new ArrayList<>();
     private @Nullable Object uncopyable;
     private final DeepCopy copy;
 
@@ -58,6 +60,11 @@ final class StateCopy {
         return publishers;
     }
 
+    /** Returns the files that were reached. */
+    List<InputFile> files() {
+        return files;
+    }
+
     /** Returns something that was reached but can't be copied, such as the {@link Wiring} or its {@link Input}. */
     @Nullable
     Object uncopyable() {
@@ -71,6 +78,9 @@ final class StateCopy {
     }
 
     private boolean isKept(Object original) {
+        if (original instanceof InputFile file) {
+            files.add(file);
+        }
         WiredReference reference = WiredReference.behind(original);
         if (reference != null) {
             references.add(reference);

@@ -1,6 +1,7 @@
 package idem.verifier.wiring;
 
 import idem.api.Future;
+import idem.api.InputFile;
 import idem.api.Sender;
 import idem.api.spi.Misuse;
 import idem.api.spi.TableValues;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * none. It also finds what is not a value, which an unchecked cast can put behind any type.
  */
 final class ValueCopy {
+    private final List<InputFile> files = new ArrayList<>();
     private @Nullable Object stranger;
     private final @Nullable Object[] arguments;
 
@@ -41,6 +43,11 @@ final class ValueCopy {
     @Nullable
     Object[] arguments() {
         return arguments;
+    }
+
+    /** Returns the files among the parts. */
+    List<InputFile> files() {
+        return files;
     }
 
     /** Returns the first part that is not a value, or null. */
@@ -106,6 +113,9 @@ final class ValueCopy {
     }
 
     private Object copyRecord(Record record, int depth) {
+        if (record instanceof InputFile file) {
+            files.add(file);
+        }
         Layout layout = Layout.of(record.getClass());
         Object copy = RawFields.allocate(record.getClass());
         layout.copyPrimitives(record, copy);

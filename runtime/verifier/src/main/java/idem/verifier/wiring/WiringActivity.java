@@ -1,6 +1,7 @@
 package idem.verifier.wiring;
 
 import idem.api.Future;
+import idem.api.Input;
 import idem.api.Merged;
 import idem.api.Sender;
 import idem.verifier.heap.StaticObjects;
@@ -22,6 +23,7 @@ final class WiringActivity extends WiredActivity {
     private final StaticObjects statics;
     private final Findings findings;
     private final List<WiringRequest> requests = new ArrayList<>();
+    private final WiringInput input;
     final WiringStatics ownStatics;
     private final LogLines printed =
             new LogLines((message, line) -> System.err.println(LogLines.format(message, line)));
@@ -30,9 +32,10 @@ final class WiringActivity extends WiredActivity {
     private int identities;
     private boolean closed;
 
-    WiringActivity(StaticObjects statics, Findings findings) {
+    WiringActivity(StaticObjects statics, Findings findings, Input files, Runnable onProgress) {
         this.statics = statics;
         this.findings = findings;
+        input = new WiringInput(files, this, onProgress);
         ownStatics = new WiringStatics(statics);
     }
 
@@ -52,6 +55,11 @@ final class WiringActivity extends WiredActivity {
     }
 
     @Override
+    public WiringInput input() {
+        return input;
+    }
+
+    @Override
     public long id() {
         return ObjectIds.WIRING;
     }
@@ -65,6 +73,7 @@ final class WiringActivity extends WiredActivity {
         if (copy.stranger() != null) {
             refuseNonValue(method, copy.stranger());
         }
+        copy.files().forEach(input::noteHandedOver);
         WiringFuture<?> future = method.getReturnType() == void.class ? null : new WiringFuture<>(futures++);
         requests.add(new WiringRequest((int) receiver, method, copy.arguments(), future));
         return future;

@@ -1,20 +1,42 @@
 package idem.verifier.wiring;
 
 import idem.api.Input;
+import idem.api.InputFile;
+import idem.api.spi.FileNames;
+import idem.api.spi.Gzip;
+import idem.api.spi.InputReader;
+import idem.api.spi.TableValues;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.RunInput;
+import idem.verifier.input.SpillFile;
+import idem.verifier.input.UnreadableInputError;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. */
-final class WiringInput extends Anonymous implements Input {
+final class WiringInput extends Anonymous implements Input, InputReader {
+    /** A wiring that has read its files so many times over may well be in an endless loop. */
+    private static final int MOST_PASSES = 8;
+
     private final Input files;
     private final WiringActivity activity;
-    private @Nullable UncheckedIOException readFailure;
+    private final Runnable onProgress;
+    private final Map<String, FileContent> opened = new HashMap<>();
+    private final SortedMap<String, FileContent> handedOver = new TreeMap<>();
+    private long allowedBytes;
 
-    WiringInput(Input files, WiringActivity activity) {
+    WiringInput(Input files, WiringActivity activity, Runnable onProgress) {
         super("input");
         this.files = files;
         this.activity = activity;
+        this.onProgress = onProgress;
     }
 
     @Override
@@ -26,18 +48,57 @@ final class WiringInput extends Anonymous implements Input {
     @Override
     public byte[] bytes(String file) {
         activity.requireOpen();
-        try {
-            return files.bytes(file);
-        } catch (UncheckedIOException e) {
-            readFailure = e;
-            throw e;
+        return fromHost(file, () -> files.bytes(file));
+    }
+
+    @Override
+    public InputFile file(String name) {
+        String found = FileNames.choose(files(), name);
+        return InputReader.file(found, opened.computeIfAbsent(found, this::open).size());
+    }
+
+    @Override
+    public void read(String file, long position, byte[] into, int offset, int length) {
+        Objects.requireNonNull(opened.get(file)).read(position, into, offset, length);
+        allowedBytes -= length;
+        if (length > 0 && allowedBytes > 0) {
+            onProgress.run();
         }
     }
 
-    /** Throws if a read failed. A wiring that caught the failure and went on has built a graph that depends on it. */
-    void requireAllRead() {
-        if (readFailure != null) {
-            throw readFailure;
+    /** Hears of a file that is in an object's first state, or in a request. */
+    void noteHandedOver(InputFile file) {
+        if (file.getClass().getName().equals(TableValues.STORED_FILE)) {
+            handedOver.put(file.name(), Objects.requireNonNull(opened.get(file.name())));
+        }
+    }
+
+    RunInput handedOver() {
+        return new RunInput(handedOver);
+    }
+
+    private FileContent open(String file) {
+        FileContent stored = fromHost(file, () -> RandomAccessInput.open(files, file));
+        FileContent content = Gzip.isItsName(file) ? unpack(file, stored) : stored;
+        allowedBytes += MOST_PASSES * content.size();
+        return content;
+    }
+
+    private FileContent unpack(String file, FileContent zipped) {
+        SpillFile content = new SpillFile(file);
+        Gzip.unpack(file, zipped.size(), zipped::read, (bytes, offset, length) -> {
+            content.append(bytes, offset, length);
+            onProgress.run();
+        });
+        return content;
+    }
+
+    /** A wiring that caught a disk's failure and went on would build a graph that depends on it. */
+    private static <T> T fromHost(String file, Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (UncheckedIOException e) {
+            throw new UnreadableInputError(file, "can't be read (" + e.getCause() + ")");
         }
     }
 }

@@ -6,6 +6,7 @@ import idem.api.Program;
 import idem.api.spi.Activity;
 import idem.verifier.graph.Node;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.input.RunInput;
 import idem.verifier.program.WiringRequest;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
@@ -15,33 +16,34 @@ import java.util.function.Supplier;
  * What one run of a program's wiring made.
  *
  * @param nodes in wiring order; empty if a refusal cut the wiring short
+ * @param input the files that it handed to objects
  */
-public record WiringRun(List<Node> nodes, List<WiringRequest> requests, List<Refusal> refusals) {
+public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput input, List<Refusal> refusals) {
     /**
      * Makes the program and wires it, on the calling thread. What it throws is passed on, unless a refusal explains it.
      *
      * @param traced whether to find the source line of each step, which costs more than the step itself
+     * @param onProgress is called whenever the wiring gets further with reading its input
      */
-    public static WiringRun of(Supplier<Program> program, Input files, StaticObjects statics, boolean traced) {
+    public static WiringRun of(
+            Supplier<Program> program, Input files, StaticObjects statics, boolean traced, Runnable onProgress) {
         Findings findings = new Findings(traced);
-        WiringActivity activity = new WiringActivity(statics, findings);
-        WiringInput input = new WiringInput(files, activity);
-        ProgramWiring wiring = new ProgramWiring(statics, findings, activity, input);
+        WiringActivity activity = new WiringActivity(statics, findings, files, onProgress);
+        ProgramWiring wiring = new ProgramWiring(statics, findings, activity);
         Activity.enter(activity);
         try {
             program.get().wire(wiring);
         } catch (RuntimeException e) {
-            input.requireAllRead();
             if (findings.refusals().isEmpty() || e instanceof InvalidInputException) {
                 throw e;
             }
-            return new WiringRun(List.of(), List.of(), findings.refusals());
+            return new WiringRun(List.of(), List.of(), RunInput.EMPTY, findings.refusals());
         } finally {
             activity.close();
             Activity.enter(null);
         }
-        input.requireAllRead();
         Consumables.refuse(statics, findings);
-        return new WiringRun(wiring.nodes(), activity.requests(), findings.refusals());
+        return new WiringRun(
+                wiring.nodes(), activity.requests(), activity.input().handedOver(), findings.refusals());
     }
 }

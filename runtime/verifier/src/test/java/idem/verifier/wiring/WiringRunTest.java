@@ -106,7 +106,8 @@ class WiringRunTest {
                 () -> keeper,
                 MemoryInput.EMPTY,
                 StaticObjects.of(new TreeMap<>(), getClass().getClassLoader()),
-                false);
+                false,
+                () -> {});
         assertThatIllegalStateException().isThrownBy(() -> kept[0].declare("late", Ledger.class));
         assertThatIllegalStateException().isThrownBy(input[0]::files);
     }

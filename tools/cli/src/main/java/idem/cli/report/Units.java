@@ -26,7 +26,7 @@ public final class Units {
         return String.format(Locale.ROOT, "%,.3f", us / 1e6);
     }
 
-    static String bytes(long bytes) {
+    public static String bytes(long bytes) {
         return bytes < 1L << 30
                 ? (bytes >> 20) + " MiB"
                 : String.format(Locale.ROOT, "%,.1f GiB", (double) bytes / (1L << 30));

@@ -1,12 +1,14 @@
-package idem.api;
+package idem.api.spi;
 
+import idem.api.InvalidInputException;
 import java.util.List;
 
 /** Finds a file under the names that people save it with. */
-final class FileNames {
+public final class FileNames {
     private FileNames() {}
 
-    static List<String> matching(List<String> files, String name) {
+    /** {@return the files that {@code name} may mean} */
+    public static List<String> matching(List<String> files, String name) {
         List<String> spellings = List.of(name, name + ".gz");
         for (String spelling : spellings) {
             if (files.contains(spelling)) {
@@ -19,7 +21,7 @@ final class FileNames {
     }
 
     /** {@return the one match, or {@code name} itself if there is none} */
-    static String choose(List<String> files, String name) {
+    public static String choose(List<String> files, String name) {
         List<String> matches = matching(files, name);
         if (matches.size() > 1) {
             throw new InvalidInputException(name, "could be any of " + String.join(", ", matches) + "; keep only one");
@@ -27,7 +29,8 @@ final class FileNames {
         return matches.isEmpty() ? name : matches.getFirst();
     }
 
-    static boolean endsIn(String name, String ending) {
+    /** {@return whether a name has an ending, in any capitals} */
+    public static boolean endsIn(String name, String ending) {
         return name.regionMatches(true, name.length() - ending.length(), ending, 0, ending.length());
     }
 }

@@ -1,7 +1,7 @@
-package idem.api;
+package idem.api.spi;
 
+import idem.api.InvalidInputException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -10,9 +10,9 @@ import java.util.zip.Inflater;
 //
 //   1f 8b 08 | flags | 6 bytes | extra? | name? | comment? | header's CRC-16? | deflated data | CRC-32 | length
 /** Unpacks every byte of a gzip file. The JDK's stream takes a member whose header it can't read for the file's end. */
-final class Gzip {
+public final class Gzip {
     /** The first three bytes: the format's mark, and the number of the deflate method. */
-    static final int MAGIC = 0x088b1f;
+    public static final int MAGIC = 0x088b1f;
 
     private static final int HAS_HEADER_CRC = 2;
     private static final int HAS_EXTRA = 4;
@@ -21,32 +21,57 @@ final class Gzip {
     private static final int RESERVED = 0xe0;
     private static final int TIME_AND_SYSTEM_BYTES = 6;
 
-    private final InputFile zipped;
+    /** Gives the zipped bytes, and never fewer than were asked for. */
+    @FunctionalInterface
+    public interface Source {
+        /** Copies {@code length} bytes, from {@code position} on. */
+        void read(long position, byte[] into, int offset, int length);
+    }
+
+    /** Takes the unpacked bytes, in order. */
+    @FunctionalInterface
+    public interface Sink {
+        /** Takes the next bytes, from an array that will be used again. */
+        void write(byte[] bytes, int offset, int length);
+    }
+
+    private final long zippedBytes;
+    private final Source zipped;
     private final ByteBuffer window = ByteBuffer.allocate(1 << 16).limit(0);
     private final CRC32 checksum = new CRC32();
     private long windowEnd;
 
-    private final HeldFile.Pieces content = new HeldFile.Pieces();
-    private byte[] piece = new byte[HeldFile.Pieces.PIECE_BYTES];
-    private long pieceStart;
+    private final Sink content;
+    private final byte[] piece = new byte[1 << 18];
     private int filled;
 
-    private Gzip(InputFile zipped) {
+    private Gzip(long zippedBytes, Source zipped, Sink content) {
+        this.zippedBytes = zippedBytes;
         this.zipped = zipped;
+        this.content = content;
     }
 
-    static InputFile unpack(InputFile zipped) {
-        Gzip gzip = new Gzip(zipped);
+    /** {@return whether a file of that name is unpacked when it is opened} */
+    public static boolean isItsName(String name) {
+        return FileNames.endsIn(name, ".gz");
+    }
+
+    /**
+     * Unpacks a whole file.
+     *
+     * @throws InvalidInputException if it is damaged
+     */
+    public static void unpack(String name, long zippedBytes, Source zipped, Sink content) {
+        Gzip gzip = new Gzip(zippedBytes, zipped, content);
         try {
             do {
                 gzip.skipHeader();
                 gzip.inflate();
-            } while (gzip.window.hasRemaining() || gzip.windowEnd < zipped.size());
+            } while (gzip.window.hasRemaining() || gzip.windowEnd < zippedBytes);
         } catch (DataFormatException _) {
-            throw new InvalidInputException(zipped.name(), "this is not a whole gzip file");
+            throw new InvalidInputException(name, "this is not a whole gzip file");
         }
-        gzip.content.add(gzip.pieceStart, Arrays.copyOf(gzip.piece, gzip.filled));
-        return gzip.content.toFile(zipped.name(), gzip.pieceStart + gzip.filled);
+        content.write(gzip.piece, 0, gzip.filled);
     }
 
     private void skipHeader() throws DataFormatException {
@@ -75,9 +100,7 @@ final class Gzip {
                 checksum.update(piece, filled, length);
                 filled += length;
                 if (filled == piece.length) {
-                    content.add(pieceStart, piece);
-                    pieceStart += filled;
-                    piece = new byte[filled];
+                    content.write(piece, 0, filled);
                     filled = 0;
                 }
             }
@@ -105,7 +128,7 @@ final class Gzip {
 
     private ByteBuffer unread() throws DataFormatException {
         if (!window.hasRemaining()) {
-            int length = (int) Math.min(window.capacity(), zipped.size() - windowEnd);
+            int length = (int) Math.min(window.capacity(), zippedBytes - windowEnd);
             require(length > 0);
             zipped.read(windowEnd, window.array(), 0, length);
             windowEnd += length;

@@ -1,0 +1,165 @@
+package idem.cluster.client;
+
+import idem.cluster.input.ChunkedFile;
+import idem.cluster.store.BlobClient;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.ChunkedBlob;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RunInput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the files that a run's objects read, as chunks. Each of a few threads reads, hashes and sends one chunk at a time, so
+ * the memory that it takes does not depend on the files. It is thread-safe.
+ */
+final class InputUpload {
+    /** A chunk's time goes mostly on round trips and syncs, so even a client with few cores sends several at once. */
+    private static final int MOST_THREADS = 16;
+
+    /** A chunk's copies and frames take a few times its size while it is on its way. */
+    private static final long HEAP_BYTES_PER_THREAD = 8L * ChunkedBlob.CHUNK_BYTES;
+
+    static final long MOST_BYTES_AT_ONCE = (long) MOST_THREADS * ChunkedBlob.CHUNK_BYTES;
+
+    private static final class Chunk {
+        final FileContent file;
+        final long start;
+        final int size;
+
+        @Nullable
+        BlobRef stored;
+
+        Chunk(FileContent file, long start, int size, @Nullable BlobRef stored) {
+            this.file = file;
+            this.start = start;
+            this.size = size;
+            this.stored = stored;
+        }
+    }
+
+    private final BlobClient blobs;
+    private final Consumer<UploadProgress> listener;
+    private final Map<String, List<Chunk>> files = new TreeMap<>();
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, MOST_THREADS),
+            Thread.ofPlatform().name("upload-", 0).daemon().factory());
+
+    private CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    private UploadProgress progress = UploadProgress.NONE;
+    private int unfinished;
+
+    /** Begins at once. */
+    InputUpload(BlobClient blobs, RunInput input, Consumer<UploadProgress> listener) {
+        this.blobs = blobs;
+        this.listener = listener;
+        input.files().forEach((name, file) -> files.put(name, cut(file)));
+        startUnstored();
+    }
+
+    /** Completes once every chunk is stored, or one has failed. */
+    synchronized BlobClient.Transfer<Void> transfer() {
+        return new BlobClient.Transfer<>(done, () -> progress().storedBytes());
+    }
+
+    /** Lists each file's chunks, once all are stored. */
+    synchronized SortedMap<String, List<BlobRef>> chunksByFile() {
+        SortedMap<String, List<BlobRef>> byFile = new TreeMap<>();
+        files.forEach((name, chunks) -> byFile.put(
+                name,
+                chunks.stream()
+                        .map(chunk -> Objects.requireNonNull(chunk.stored))
+                        .toList()));
+        return byFile;
+    }
+
+    /** Lists the chunks that have been stored so far. */
+    synchronized List<BlobRef> stored() {
+        return chunks().flatMap(chunk -> Stream.ofNullable(chunk.stored))
+                .distinct()
+                .toList();
+    }
+
+    synchronized void startAgain(Set<BlobRef> lacking) {
+        chunks().filter(chunk -> lacking.contains(chunk.stored)).forEach(chunk -> chunk.stored = null);
+        startUnstored();
+    }
+
+    void stop() {
+        threads.shutdownNow();
+    }
+
+    /** An earlier run's result stays in the chunks that the cluster has. */
+    private static List<Chunk> cut(FileContent file) {
+        List<Chunk> chunks = new ArrayList<>();
+        for (long start = 0; start < file.size() || chunks.isEmpty(); start += chunks.getLast().size) {
+            BlobRef stored = file instanceof ChunkedFile saved ? saved.chunks().get(chunks.size()) : null;
+            int size = stored != null ? stored.size() : (int) Math.min(ChunkedBlob.CHUNK_BYTES, file.size() - start);
+            chunks.add(new Chunk(file, start, size, stored));
+        }
+        return chunks;
+    }
+
+    private Stream<Chunk> chunks() {
+        return files.values().stream().flatMap(List::stream);
+    }
+
+    private synchronized UploadProgress progress() {
+        return progress;
+    }
+
+    private synchronized void startUnstored() {
+        List<Chunk> unstored = chunks().filter(chunk -> chunk.stored == null).toList();
+        if (!unstored.isEmpty()) {
+            done = new CompletableFuture<>();
+            unfinished = unstored.size();
+            report(new UploadProgress(
+                    unstored.stream().mapToLong(chunk -> chunk.size).sum(), 0, 0));
+            unstored.forEach(chunk -> threads.execute(() -> store(chunk)));
+        }
+    }
+
+    private void store(Chunk chunk) {
+        try {
+            CompletableFuture<BlobClient.Stored> put = blobs.putUnlessHeld(chunk.file.read(chunk.start, chunk.size));
+            try {
+                noteStored(chunk, put.get());
+            } finally {
+                put.cancel(true);
+            }
+        } catch (ExecutionException e) {
+            fail(Objects.requireNonNullElse(e.getCause(), e));
+        } catch (InterruptedException | RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private synchronized void noteStored(Chunk chunk, BlobClient.Stored stored) {
+        chunk.stored = stored.blob();
+        report(stored.wasSent() ? new UploadProgress(0, chunk.size, 0) : new UploadProgress(0, 0, chunk.size));
+        if (--unfinished == 0) {
+            done.complete(null);
+        }
+    }
+
+    private synchronized void fail(Throwable cause) {
+        done.completeExceptionally(cause);
+    }
+
+    private void report(UploadProgress step) {
+        progress = progress.plus(step);
+        listener.accept(progress);
+    }
+}

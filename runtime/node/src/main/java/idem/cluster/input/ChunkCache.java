@@ -1,0 +1,215 @@
+package idem.cluster.input;
+
+import idem.cluster.store.BlobStore;
+import idem.cluster.store.DurableFiles;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.ChunkedBlob;
+import idem.verifier.input.DiskFile;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.UnreadableInputError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The chunks of input that a node has checked against their hashes, for all its runs. One of which the node holds a durable copy
+ * is read in place. Others are fetched once, and kept in files that take at most a quarter of the disk's spare room. The least
+ * recently read go first. It is thread-safe, and never blocks.
+ */
+public final class ChunkCache implements AutoCloseable {
+    /** Bounds the checksums, which take 1 KiB of heap for each chunk. */
+    private static final int MOST_CHUNKS = 8_192;
+
+    private static final int DISK_SHARE = 4;
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
+
+    private enum Tier {
+        DURABLE_COPY,
+        CACHE_FILE,
+        /** For a disk that is full or broken, which must not fail a run. */
+        HEAP
+    }
+
+    private record Entry(
+            FileContent content, Tier tier, @Nullable Path file) {}
+
+    private final Path folder;
+    private final DurableFiles durable;
+    private final LongSupplier freeDiskBytes;
+    private final long heapBytes;
+    private final Semaphore fetches;
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("input-", 0).daemon().factory());
+
+    private final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
+    private final Map<String, CompletableFuture<FileContent>> loading = new HashMap<>();
+    private long fetchedBytes;
+
+    /**
+     * Deletes what an earlier process left in {@code folder}.
+     *
+     * @param heapBytes how much may be on its way at once, and how much is kept in the heap if the disk takes nothing
+     */
+    public ChunkCache(Path folder, DurableFiles durable, LongSupplier freeDiskBytes, long heapBytes) {
+        this.folder = folder;
+        this.durable = durable;
+        this.freeDiskBytes = freeDiskBytes;
+        this.heapBytes = heapBytes;
+        fetches = new Semaphore(Math.clamp(heapBytes / ChunkedBlob.CHUNK_BYTES, 1, 64), true);
+        Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of).forEach(left -> delete(left.toPath()));
+    }
+
+    /**
+     * Yields a chunk. Reading it fails if it has been evicted or damaged since, and it should then be {@linkplain #drop dropped}.
+     *
+     * @param fetch blocks until it has bytes with the right hash; it is called only if nobody else is fetching them
+     */
+    synchronized CompletableFuture<FileContent> get(BlobRef chunk, Supplier<byte[]> fetch) {
+        return find(chunk.sha256()).orElseGet(() -> {
+            CompletableFuture<FileContent> load = CompletableFuture.supplyAsync(() -> load(chunk, fetch), threads);
+            loading.put(chunk.sha256(), load);
+            return load;
+        });
+    }
+
+    /** Yields a chunk if it is here, or on its way. */
+    synchronized Optional<CompletableFuture<FileContent>> find(String sha256) {
+        Entry entry = entries.get(sha256);
+        if (entry == null) {
+            return Optional.ofNullable(loading.get(sha256));
+        }
+        entries.putLast(sha256, entry);
+        return Optional.of(CompletableFuture.completedFuture(entry.content()));
+    }
+
+    synchronized void drop(String sha256, FileContent unreadable) {
+        Entry entry = entries.get(sha256);
+        if (entry != null && entry.content().equals(unreadable)) {
+            evict(sha256);
+        }
+    }
+
+    /** Gives back all the room that it takes on the disk. */
+    synchronized void release() {
+        trim(Tier.CACHE_FILE, 0);
+        trim(Tier.HEAP, 0);
+    }
+
+    /** Counts the bytes that have come from other nodes. */
+    synchronized long fetchedBytes() {
+        return fetchedBytes;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private FileContent load(BlobRef chunk, Supplier<byte[]> fetch) {
+        try {
+            Entry entry = checkDurableCopy(chunk).orElseGet(() -> fetchInTurn(chunk, fetch));
+            add(chunk.sha256(), entry, freeDiskBytes.getAsLong());
+            return entry.content();
+        } finally {
+            synchronized (this) {
+                loading.remove(chunk.sha256());
+            }
+        }
+    }
+
+    private Optional<Entry> checkDurableCopy(BlobRef chunk) {
+        try {
+            return Optional.of(new DiskFile(chunk.sha256(), durable.pathOf(chunk.sha256()), chunk.size()))
+                    .filter(copy -> copy.sha256().equals(chunk.sha256()))
+                    .map(copy -> new Entry(copy, Tier.DURABLE_COPY, null));
+        } catch (UnreadableInputError absent) {
+            return Optional.empty();
+        }
+    }
+
+    private Entry fetchInTurn(BlobRef chunk, Supplier<byte[]> fetch) {
+        fetches.acquireUninterruptibly();
+        try {
+            byte[] bytes = fetch.get();
+            return write(chunk.sha256(), bytes).orElseGet(() -> new Entry(FileContent.of(bytes), Tier.HEAP, null));
+        } finally {
+            fetches.release();
+        }
+    }
+
+    private Optional<Entry> write(String sha256, byte[] bytes) {
+        if (threads.isShutdown() || BlobStore.isFull(freeDiskBytes.getAsLong() - (long) DISK_SHARE * bytes.length)) {
+            return Optional.empty();
+        }
+        Path file = null;
+        try {
+            // A data folder that has vanished must not be made again.
+            var _ = folder.toFile().mkdir();
+            file = Files.createTempFile(folder, sha256, "");
+            return Optional.of(new Entry(DiskFile.write(sha256, file, bytes), Tier.CACHE_FILE, file));
+        } catch (IOException e) {
+            LOG.debug("a chunk of input stays in the heap", e);
+            Optional.ofNullable(file).ifPresent(ChunkCache::delete);
+            return Optional.empty();
+        }
+    }
+
+    /** The newest chunk always stays, so that whoever waits for it gets further. */
+    private synchronized void add(String sha256, Entry entry, long freeBytes) {
+        long size = entry.content().size();
+        entries.putLast(sha256, entry);
+        if (entry.tier() != Tier.DURABLE_COPY) {
+            fetchedBytes += size;
+            long room = entry.tier() == Tier.HEAP ? heapBytes : (freeBytes + bytesIn(Tier.CACHE_FILE)) / DISK_SHARE;
+            trim(entry.tier(), Math.max(room, size));
+        }
+        if (entries.size() > MOST_CHUNKS) {
+            evict(entries.sequencedKeySet().getFirst());
+        }
+    }
+
+    private void trim(Tier tier, long mostBytes) {
+        for (long bytes = bytesIn(tier); bytes > mostBytes; ) {
+            Map.Entry<String, Entry> oldest = in(tier).findFirst().orElseThrow();
+            bytes -= oldest.getValue().content().size();
+            evict(oldest.getKey());
+        }
+    }
+
+    private long bytesIn(Tier tier) {
+        return in(tier).mapToLong(entry -> entry.getValue().content().size()).sum();
+    }
+
+    private Stream<Map.Entry<String, Entry>> in(Tier tier) {
+        return entries.entrySet().stream().filter(entry -> entry.getValue().tier() == tier);
+    }
+
+    private void evict(String sha256) {
+        Optional.ofNullable(entries.remove(sha256))
+                .map(Entry::file)
+                .ifPresent(file -> threads.execute(() -> delete(file)));
+    }
+
+    private static void delete(Path file) {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            LOG.warn("{} could not be deleted; check this node's disk: {}", file, e.toString());
+        }
+    }
+}

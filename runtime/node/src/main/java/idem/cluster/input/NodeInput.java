@@ -1,0 +1,203 @@
+package idem.cluster.input;
+
+import idem.api.spi.InputReader;
+import idem.cluster.store.Disk;
+import idem.cluster.transport.Transport;
+import idem.engine.frames.ContinuationContext;
+import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.Blobs;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RunInput;
+import idem.verifier.input.UnreadableInputError;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Reads input for all of a node's runs. A read may be deep in a library's or the JDK's frames, which can't be suspended. So one
+ * that lacks its chunk blocks its thread, and another thread takes the core meanwhile. It is thread-safe.
+ */
+public final class NodeInput implements AutoCloseable {
+    private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LONG_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A split may straddle two chunks, so only a third shows that a file is being read from end to end. */
+    private static final int CHUNKS_BEFORE_READING_AHEAD = 2;
+
+    private record Wait(String file, long sinceNs) {}
+
+    private final ChunkCache cache;
+    private final ChunkPeers peers;
+    private final Consumer<Runnable> blocking;
+    private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final Map<Thread, Wait> waits = new ConcurrentHashMap<>();
+
+    /** Takes what runs a worker's wait in such a way that its core is used meanwhile. */
+    public NodeInput(
+            ChunkCache cache, Transport transport, Supplier<List<Disk>> liveDisks, Consumer<Runnable> blocking) {
+        this.cache = cache;
+        this.blocking = blocking;
+        peers = new ChunkPeers(transport, liveDisks, cache);
+    }
+
+    public Session open(Blobs blobs) {
+        var session = new Session(blobs);
+        sessions.add(session);
+        return session;
+    }
+
+    /** Says what for, if a read has been waiting for long. */
+    public Optional<String> longWait() {
+        return waits.values().stream()
+                .filter(wait -> System.nanoTime() - wait.sinceNs() > LONG_WAIT_NS)
+                .map(wait ->
+                        "a part of its input " + wait.file() + " is on no node that answers; start those that are down")
+                .findAny();
+    }
+
+    public Map<String, Long> counters() {
+        return Map.of("input_bytes_fetched", cache.fetchedBytes(), "input_bytes_from_peers", peers.fetchedBytes());
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+    }
+
+    /** The reads of one host. Closing it ends those that wait. */
+    public final class Session implements AutoCloseable {
+        private final Blobs blobs;
+        private final Map<BlobRef, CompletableFuture<byte[]>> fetches = new ConcurrentHashMap<>();
+
+        private Session(Blobs blobs) {
+            this.blobs = blobs;
+        }
+
+        /** Takes the chunks of each file, by its name. */
+        public InputReader readerOf(Map<String, List<BlobRef>> files) {
+            SortedMap<String, FileContent> contents = new TreeMap<>();
+            files.forEach((name, chunks) -> contents.put(name, new ChunkedFile(chunks, new Reader(name, chunks))));
+            return new RunInput(contents);
+        }
+
+        @Override
+        public void close() {
+            sessions.remove(this);
+            fetches.values().forEach(fetch -> fetch.cancel(false));
+            if (sessions.isEmpty()) {
+                cache.release();
+            }
+        }
+
+        private boolean isClosed() {
+            return !sessions.contains(this);
+        }
+
+        private CompletableFuture<FileContent> load(BlobRef chunk) {
+            return cache.get(chunk, () -> peers.fetch(chunk).orElseGet(() -> fromHolders(chunk)));
+        }
+
+        private byte[] fromHolders(BlobRef chunk) {
+            CompletableFuture<byte[]> fetch = blobs.get(chunk);
+            fetches.put(chunk, fetch);
+            try {
+                if (isClosed()) {
+                    fetch.cancel(false);
+                }
+                return fetch.join();
+            } finally {
+                fetches.remove(chunk);
+            }
+        }
+
+        private final class Reader implements ChunkedFile.ChunkReader {
+            private final String file;
+            private final List<BlobRef> chunks;
+
+            Reader(String file, List<BlobRef> chunks) {
+                this.file = file;
+                this.chunks = chunks;
+            }
+
+            @Override
+            public void read(int index, long position, byte[] into, int offset, int length) {
+                BlobRef chunk = chunks.get(index);
+                while (true) {
+                    FileContent content = contentOf(chunk);
+                    try {
+                        content.read(position, into, offset, length);
+                        break;
+                    } catch (UnreadableInputError evictedOrDamaged) {
+                        cache.drop(chunk.sha256(), content);
+                    }
+                }
+                if (position == 0 && index + 1 < chunks.size() && hasThoseBefore(index)) {
+                    var _ = load(chunks.get(index + 1));
+                }
+            }
+
+            private boolean hasThoseBefore(int index) {
+                return chunks.subList(Math.max(0, index - CHUNKS_BEFORE_READING_AHEAD), index).stream()
+                        .allMatch(chunk -> cache.find(chunk.sha256()).isPresent());
+            }
+
+            private FileContent contentOf(BlobRef chunk) {
+                while (true) {
+                    CompletableFuture<FileContent> load = load(chunk);
+                    if (!load.isDone()) {
+                        blocking.accept(() -> await(load));
+                    }
+                    try {
+                        return load.join();
+                    } catch (CompletionException e) {
+                        switch (e.getCause()) {
+                            // It was being fetched for a run that has stopped, which may be another.
+                            case CancellationException _ -> requireWanted();
+                            case BlobGoneException gone ->
+                                throw new UnreadableInputError(
+                                        file,
+                                        "every copy of a part of this input is lost (" + gone.getMessage()
+                                                + "); submit the run again");
+                            case Error error -> throw error;
+                            case null, default ->
+                                throw new UnreadableInputError(file, "can't be fetched (" + e.getCause() + ")");
+                        }
+                    }
+                }
+            }
+
+            private void await(CompletableFuture<?> load) {
+                Thread thread = Thread.currentThread();
+                var _ = load.whenComplete((_, _) -> LockSupport.unpark(thread));
+                waits.put(thread, new Wait(file, System.nanoTime()));
+                try {
+                    while (!load.isDone()) {
+                        requireWanted();
+                        LockSupport.parkNanos(POLL_NS);
+                    }
+                } finally {
+                    waits.remove(thread);
+                }
+            }
+
+            private void requireWanted() {
+                ContinuationContext.current().pollWhileBlocked();
+                if (isClosed()) {
+                    throw new UnreadableInputError(file, "is no longer read here, since its run has left this node");
+                }
+            }
+        }
+    }
+}

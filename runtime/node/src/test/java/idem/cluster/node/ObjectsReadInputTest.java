@@ -1,0 +1,188 @@
+package idem.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Input;
+import idem.api.InputFile;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.cluster.client.ResultsInput;
+import idem.cluster.client.UploadProgress;
+import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.store.DurableFiles;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.ChunkedBlob;
+import idem.engine.run.Phase;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ObjectsReadInputTest {
+    private static final int READERS = 48;
+    private static final int CHUNK = ChunkedBlob.CHUNK_BYTES;
+
+    @TempDir
+    Path root;
+
+    private volatile UploadProgress uploaded = UploadProgress.NONE;
+
+    public interface Reader {
+        void read(InputFile file);
+    }
+
+    /** Every reader publishes a hash of every file. It reads a file called {@code endless} again and again. */
+    public static final class Hashing implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            for (int id = 0; id < READERS; id++) {
+                String prefix = id + "-";
+                Publisher results = wiring.publisher(prefix + "*");
+                Reader reader = wiring.create("reader-" + id, Reader.class, file -> {
+                    results.publish(prefix + file.name(), Integer.toString(hash(file)));
+                    while (file.name().equals("endless")) {
+                        hash(file);
+                    }
+                });
+                for (String file : wiring.input().files()) {
+                    reader.read(wiring.input().file(file));
+                }
+            }
+        }
+
+        /** Its reads straddle the chunks' ends. */
+        private static int hash(InputFile file) {
+            int hash = 1;
+            for (long at = 0; at < file.size(); at += 100_003) {
+                for (byte b : file.read(at, (int) Math.min(100_003, file.size() - at))) {
+                    hash = 31 * hash + b;
+                }
+            }
+            return hash;
+        }
+    }
+
+    @Test
+    void eachNodeFetchesAChunkOnceAndSomeFromTheirPeers() throws IOException {
+        byte[] content = random(1, CHUNK + 5);
+        var input = new MemoryInput(Map.of("data", content, "empty", new byte[0]));
+        try (var cluster = new InProcessCluster(root, 12)) {
+            long run = submit(cluster, input);
+            assertHashes(cluster, run, input);
+
+            var counters = cluster.client.counters(run).values();
+            assertThat(counters).allMatch(node -> node.get("input_bytes_fetched") <= content.length);
+            assertThat(counters).anyMatch(node -> node.get("input_bytes_from_peers") > 0);
+        }
+    }
+
+    @Test
+    void aLaterRunSendsOnlyWhatHasChanged() throws IOException {
+        byte[] same = random(1, 2 * CHUNK + 5);
+        var second = new MemoryInput(Map.of("same", same, "other", random(3, 1_000)));
+        try (var cluster = new InProcessCluster(root, 3)) {
+            var first = new MemoryInput(Map.of("same", same, "other", random(2, 1_000)));
+            assertHashes(cluster, submit(cluster, first), first);
+            assertThat(uploaded).isEqualTo(new UploadProgress(same.length + 1_000, same.length + 1_000, 0));
+
+            assertHashes(cluster, submit(cluster, second), second);
+            assertThat(uploaded).isEqualTo(new UploadProgress(same.length + 1_000, 1_000, same.length));
+        }
+    }
+
+    @Test
+    void anEarlierRunsResultsAreReadWhereTheyLie() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            var first = new MemoryInput(Map.of("data", random(1, 10)));
+            long run = submit(cluster, first);
+            assertHashes(cluster, run, first);
+
+            var second =
+                    new ResultsInput(cluster.client, cluster.client.results(run).subList(0, 2), MemoryInput.EMPTY);
+            assertHashes(cluster, submit(cluster, second), second);
+            assertThat(uploaded).isEqualTo(UploadProgress.NONE);
+        }
+    }
+
+    @Test
+    void theInputOutlastsTheLossOfTwoVotersDisks() throws IOException {
+        var input = new MemoryInput(Map.of("data", random(1, 3 * CHUNK)));
+        try (var cluster = new InProcessCluster(root, 7)) {
+            List<Address> victims = cluster.client.status().voters().subList(0, 2);
+            long run = submit(cluster, input);
+            cluster.kill(victims);
+            for (Address victim : victims) {
+                cluster.wipe(victim);
+            }
+            cluster.start(victims);
+            assertHashes(cluster, run, input);
+        }
+    }
+
+    @Test
+    void aRunWhoseInputIsDamagedEverywhereFailsAndNamesTheFile() throws IOException {
+        byte[] content = random(1, 200_000);
+        try (var cluster = new InProcessCluster(root, 3)) {
+            long run = submit(cluster, new MemoryInput(Map.of("endless", content)));
+            InProcessCluster.await(() -> !cluster.client.results(run).isEmpty());
+            for (Address node : cluster.addresses()) {
+                Path copy = new DurableFiles(DataFolder.blobsIn(cluster.data(node))).pathOf(Sha256.of(content));
+                Files.write(copy, random(2, content.length));
+            }
+            RunStatus end = cluster.client.await(run, _ -> {}, _ -> {});
+            assertThat(end.error()).startsWith("endless: every copy of a part of this input is lost");
+        }
+    }
+
+    private long submit(InProcessCluster cluster, Input input) {
+        uploaded = UploadProgress.NONE;
+        return cluster.client.submit(
+                UUID.randomUUID(),
+                RunOptions.NONE,
+                "hashing",
+                Verifier.check(ProgramSource.ofClass(Hashing.class), input),
+                new byte[1],
+                InputHashes.NONE,
+                progress -> uploaded = progress);
+    }
+
+    private static void assertHashes(InProcessCluster cluster, long run, Input input) {
+        Map<String, String> found = new HashMap<>();
+        RunStatus end = cluster.client.await(
+                run,
+                result -> found.put(
+                        result.name(),
+                        new String(cluster.client.fetch(result.chunks().getFirst()), UTF_8)),
+                _ -> {});
+        assertThat(end.verdict()).as(end.error()).isEqualTo(Phase.FINISHED);
+        for (String file : input.files()) {
+            String hash = Integer.toString(Arrays.hashCode(input.bytes(file)));
+            for (int id = 0; id < READERS; id++) {
+                assertThat(found).containsEntry(id + "-" + file, hash);
+            }
+        }
+    }
+
+    private static byte[] random(long seed, int size) {
+        byte[] bytes = new byte[size];
+        new Random(seed).nextBytes(bytes);
+        return bytes;
+    }
+}
