@@ -1,5 +1,6 @@
 package idem.oasis.model;
 
+import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.Zlib;
 import idem.oasis.tables.BinaryRows;
@@ -72,24 +73,18 @@ public final class Footprint {
     }
 
     private void readIndexed(Folder folder, String table, String zipped) {
-        String file = table + ".bin" + zipped;
-        byte[] bytes = folder.bytes(file);
-        byte[] indexBytes = folder.bytes(table + ".idx" + zipped);
-        boolean sized = !zipped.isEmpty()
-                && (BinaryRows.header(file, bytes, "bins:i flags:i").longInteger("flags") & 2) != 0;
-        Rows index = new BinaryRows(
-                        table + ".idx" + zipped,
-                        indexBytes,
-                        0,
-                        indexBytes.length,
-                        sized ? INDEX + " unzipped_size:l" : INDEX)
-                .filled();
+        InputFile file = folder.file(table + ".bin" + zipped);
+        InputFile indexFile = folder.file(table + ".idx" + zipped);
+        boolean sized =
+                !zipped.isEmpty() && (BinaryRows.header(file, "bins:i flags:i").longInteger("flags") & 2) != 0;
+        Rows index =
+                new BinaryRows(indexFile, 0, indexFile.size(), sized ? INDEX + " unzipped_size:l" : INDEX).filled();
         Map<Long, Boolean> seen = new HashMap<>();
         while (index.next()) {
             index.define(seen, "event_id", true);
             long eventId = index.longInteger("event_id");
             if (events.containsKey(eventId)) {
-                Rows rows = rows(file, bytes, index, !zipped.isEmpty());
+                Rows rows = rows(file, index, !zipped.isEmpty());
                 Distributions distributions = new Distributions(rows, "event_id", "areaperil_id", "intensity_bin_id");
                 while (rows.next()) {
                     add(rows, eventId, "intensity_bin_id", distributions);
@@ -99,18 +94,19 @@ public final class Footprint {
         }
     }
 
-    private static Rows rows(String file, byte[] bytes, Rows index, boolean zipped) {
+    private static Rows rows(InputFile file, Rows index, boolean zipped) {
         long offset = index.longInteger("offset");
         long size = index.longInteger("size");
-        if (offset < 0 || size < 0 || offset > bytes.length || size > bytes.length - offset) {
+        if (offset < 0 || size < 0 || offset > file.size() || size > file.size() - offset) {
             throw new InvalidInputException(
-                    file, "is cut short: its index puts event_id " + index.longInteger("event_id") + " beyond its end");
+                    file.name(),
+                    "is cut short: its index puts event_id " + index.longInteger("event_id") + " beyond its end");
         }
         if (!zipped) {
-            return new BinaryRows(file, bytes, offset, offset + size, ROW);
+            return new BinaryRows(file, offset, offset + size, ROW);
         }
-        byte[] unzipped = Zlib.inflate(file, bytes, (int) offset, (int) size);
-        return new BinaryRows(file, unzipped, 0, unzipped.length, ROW);
+        byte[] unzipped = Zlib.inflate(file.name(), file.read(offset, Math.toIntExact(size)), 0, (int) size);
+        return new BinaryRows(InputFile.of(file.name(), unzipped), 0, unzipped.length, ROW);
     }
 
     private void add(Rows row, long eventId, String intensity, Distributions distributions) {

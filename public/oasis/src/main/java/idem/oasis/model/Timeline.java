@@ -35,7 +35,7 @@ public record Timeline(int periods, List<Occurrence> occurrences) {
     public static Timeline read(Folder folder, String table, long[] eventIds, int periods, boolean dated) {
         int count = periods;
         if (folder.takes(table, ".bin")) {
-            Rows header = BinaryRows.header(table + ".bin", folder.bytes(table + ".bin"), "date_options:i periods:i");
+            Rows header = BinaryRows.header(folder.file(table + ".bin"), "date_options:i periods:i");
             if (header.longInteger("date_options") != 1) {
                 throw header.mustBe("date_options", "1, for whole days (for hours and minutes, give the table as CSV)");
             }

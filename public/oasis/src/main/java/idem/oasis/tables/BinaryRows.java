@@ -1,5 +1,6 @@
 package idem.oasis.tables;
 
+import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,19 +15,22 @@ import java.util.Map;
 public final class BinaryRows extends Rows {
     private record Field(char type, int offset) {}
 
-    private final String file;
-    private final ByteBuffer bytes;
+    private static final int RECORDS_PER_READ = 8_192;
+
+    private final InputFile file;
     private final Map<String, Field> fields = new HashMap<>();
     private final int recordBytes;
-    private final int start;
-    private final int count;
-    private int number;
+    private final long start;
+    private final long count;
+    private long number;
+
+    /** The records that were read last, of which the current one is one. */
+    private ByteBuffer bytes = ByteBuffer.allocate(0);
 
     /** Reads the records from byte {@code start} up to byte {@code end}. */
-    public BinaryRows(String file, byte[] bytes, long start, long end, String layout) {
+    public BinaryRows(InputFile file, long start, long end, String layout) {
         super(true);
         this.file = file;
-        this.bytes = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int offset = 0;
         for (String field : layout.split(" ", -1)) {
             char type = field.charAt(field.length() - 1);
@@ -34,36 +38,41 @@ public final class BinaryRows extends Rows {
             offset += type == 'n' ? 0 : type == 'l' ? Long.BYTES : Integer.BYTES;
         }
         recordBytes = offset;
-        if (start < 0 || start > end || end > bytes.length || (end - start) % recordBytes != 0) {
+        if (start < 0 || start > end || end > file.size() || (end - start) % recordBytes != 0) {
             throw new InvalidInputException(
-                    file,
+                    file.name(),
                     "does not hold whole records of " + recordBytes + " bytes from byte " + start + " to byte " + end
                             + "; it is cut short, or from another version of Oasis");
         }
-        this.start = (int) start;
-        count = (int) (end - start) / recordBytes;
+        this.start = start;
+        count = (end - start) / recordBytes;
     }
 
     /** {@return a cursor on the one record that a file begins with} */
-    public static Rows header(String file, byte[] bytes, String layout) {
-        Rows header = new BinaryRows(file, bytes, 0, (long) Integer.BYTES * layout.split(" ", -1).length, layout);
+    public static Rows header(InputFile file, String layout) {
+        Rows header = new BinaryRows(file, 0, (long) Integer.BYTES * layout.split(" ", -1).length, layout);
         header.next();
         return header;
     }
 
     @Override
     public boolean next() {
+        if (number < count && number % RECORDS_PER_READ == 0) {
+            int length = (int) Math.min(RECORDS_PER_READ, count - number) * recordBytes;
+            bytes = ByteBuffer.wrap(file.read(start + number * recordBytes, length))
+                    .order(ByteOrder.LITTLE_ENDIAN);
+        }
         return ++number <= count;
     }
 
     @Override
     public String file() {
-        return file;
+        return file.name();
     }
 
     @Override
     public int line() {
-        return number;
+        return Math.toIntExact(number);
     }
 
     @Override
@@ -88,7 +97,9 @@ public final class BinaryRows extends Rows {
         String found =
                 field.type() == 'f' ? Float.toString((float) exactNumber(column)) : Long.toString(longInteger(column));
         return new InvalidInputException(
-                file, "at byte " + position(field) + ", " + column + " must be " + rule + ", but is " + found);
+                file.name(),
+                "at byte " + (start + (number - 1) * recordBytes + field.offset()) + ", " + column + " must be " + rule
+                        + ", but is " + found);
     }
 
     @Override
@@ -105,12 +116,12 @@ public final class BinaryRows extends Rows {
     private Field field(String column) {
         Field field = fields.get(column);
         if (field == null) {
-            throw new InvalidInputException(file, "has no field " + column);
+            throw new InvalidInputException(file.name(), "has no field " + column);
         }
         return field;
     }
 
     private int position(Field field) {
-        return start + (number - 1) * recordBytes + field.offset();
+        return (int) ((number - 1) % RECORDS_PER_READ) * recordBytes + field.offset();
     }
 }

@@ -1,6 +1,7 @@
 package idem.oasis.tables;
 
 import idem.api.Input;
+import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.Table;
 import java.util.HashSet;
@@ -65,8 +66,12 @@ public final class Folder {
         return hasFile(table + ending) && (asOasis || !hasHeaded(table));
     }
 
-    public byte[] bytes(String file) {
+    public InputFile file(String file) {
         read.add(lower(file).replaceFirst(ENDING, ""));
+        return input.file(spelled(file));
+    }
+
+    public byte[] bytes(String file) {
         return input.bytes(spelled(file));
     }
 
@@ -84,8 +89,8 @@ public final class Folder {
         if (!takes(table, ".bin")) {
             return openHeaded(table, key);
         }
-        byte[] bytes = bytes(table + ".bin");
-        return new BinaryRows(spelled(table + ".bin"), bytes, headerBytes, bytes.length, layout);
+        InputFile file = file(table + ".bin");
+        return new BinaryRows(file, headerBytes, file.size(), layout);
     }
 
     /** Opens a table in a form that names its columns: CSV, or else Parquet. */
