@@ -6,11 +6,18 @@ import idem.cli.report.Table;
 import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Optional;
 
 /** How a run ended, reported in the same words by the reference and by a cluster. */
 record Summary(String name, Outcome outcome, int results, int recoveries, double seconds) {
-    /** Prints any failures and then the summary, and returns the exit code. */
+    /** Prints any failures and then the summary, and returns the exit code. A run that refused its input before any result throws, as its wiring would have. */
     int print(PrintWriter err, JsonOption json, String resultsAt) {
+        Optional<String> refusal = outcome.failures().stream()
+                .flatMap(failure -> failure.invalidInput().stream())
+                .findFirst();
+        if (results == 0 && refusal.isPresent()) {
+            throw CommandException.badUsage(refusal.get());
+        }
         outcome.reportWithTraces().stream().map(Table::printable).forEach(err::println);
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(err, warning));
         Ending.unexplainedThrow(outcome).stream().map(Table::printable).forEach(err::println);

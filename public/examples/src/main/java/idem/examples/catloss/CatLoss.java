@@ -1,5 +1,6 @@
 package idem.examples.catloss;
 
+import idem.api.InputFile;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Sender;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 
-/** Reads the portfolio and the catalogue, and wires one object for each peril, region, policy and book. */
+/** Reads the portfolio, and wires one object for each peril, region, policy and book. */
 public final class CatLoss implements Program {
     @Override
     public void wire(Wiring wiring) {
@@ -27,7 +28,8 @@ public final class CatLoss implements Program {
             Wiring wiring, Settings settings, Lookahead lookahead, BiFunction<Sampler, Claimant, Policy> newPolicy) {
         List<Treaty> treaties = Treaty.read(wiring.input());
         List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
-        Events events = Events.read(wiring.input(), settings);
+        InputFile events = wiring.input().file("events.csv");
+        var check = new EventCheck(events, settings);
 
         // The order of declaration breaks ties between equal keys: the catalogue goes first, and policies by their ids.
         Catalogue catalogue = wiring.declare("catalogue", Catalogue.class);
@@ -45,7 +47,9 @@ public final class CatLoss implements Program {
         }
         Publisher results = wiring.publisher("period-*.csv", "books.csv", "summary.csv");
         Group group = wiring.create(
-                "group", Group.class, new PublishingGroup(settings, wiring.sender(catalogue), bookSenders, results));
+                "group",
+                Group.class,
+                new PublishingGroup(settings, check, wiring.sender(catalogue), bookSenders, results));
 
         for (int id = 0; id < books.length; id++) {
             wiring.define(books[id], new TreatyBook(settings, treaties.get(id), group));

@@ -1,6 +1,7 @@
 package idem.examples.catloss;
 
 import idem.api.Future;
+import idem.api.InputFile;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,7 +9,7 @@ import java.util.List;
 record EventCatalogue(
         Settings settings,
         Lookahead lookahead,
-        Events events,
+        InputFile file,
         Peril[] perils,
         Region[] regions,
         Book[] books,
@@ -18,7 +19,7 @@ record EventCatalogue(
     public void run() {
         List<Future<Double>> unawaited = new ArrayList<>();
         int firstUnawaited = 0;
-        int nextEvent = 0;
+        var events = new Dispatch(Events.open(file, settings), perils);
         for (int sent = 0; sent < settings.periods(); ) {
             int end = sent + lookahead.burstAfter(sent);
             for (int period = sent; period < end; period++) {
@@ -29,27 +30,10 @@ record EventCatalogue(
             }
             for (; sent < end; sent++) {
                 Future<Double> index = unawaited.get(sent - firstUnawaited);
-                nextEvent = sendEvents(nextEvent, (sent + 1) * settings.yearsPerPeriod(), index);
-                endPeriod(nextEvent);
+                endPeriod(events.sendUntil((sent + 1) * settings.yearsPerPeriod(), index));
             }
         }
         group.finish();
-    }
-
-    /** Sends the events from {@code first} that happen before {@code endYear}, and returns the one after them. */
-    private int sendEvents(int first, int endYear, Future<Double> index) {
-        int[] years = events.years();
-        int event = first;
-        for (; event < years.length && years[event] < endYear; event++) {
-            perils[events.perils()[event]].event(
-                    event,
-                    years[event],
-                    events.positions()[event],
-                    events.radii()[event],
-                    events.severities()[event],
-                    index);
-        }
-        return event;
     }
 
     private void endPeriod(int nextEvent) {
@@ -61,6 +45,28 @@ record EventCatalogue(
         }
         for (Book book : books) {
             book.endPeriod(nextEvent);
+        }
+    }
+
+    /** Its cursor is on the first event that it has not sent. */
+    private static final class Dispatch {
+        private final Events events;
+        private final Peril[] perils;
+        private boolean hasEvent;
+        private int id;
+
+        Dispatch(Events events, Peril[] perils) {
+            this.events = events;
+            this.perils = perils;
+            hasEvent = events.next();
+        }
+
+        /** Sends the events that happen before {@code endYear}, and returns the id of the one after them. */
+        int sendUntil(int endYear, Future<Double> index) {
+            for (; hasEvent && events.year < endYear; hasEvent = events.next()) {
+                perils[events.peril].event(id++, events.year, events.position, events.radius, events.severity, index);
+            }
+            return id;
         }
     }
 }

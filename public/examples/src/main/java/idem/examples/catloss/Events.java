@@ -1,30 +1,55 @@
 package idem.examples.catloss;
 
-import idem.api.Csv;
-import idem.api.Input;
+import idem.api.InputFile;
+import idem.api.Split;
+import idem.api.Table;
+import java.util.List;
 
-/** The columns of {@code events.csv}, by event. There are millions of rows, so they are not an object each. */
-record Events(int[] years, int[] perils, double[] positions, double[] radii, double[] severities) {
-    static Events read(Input input, Settings settings) {
-        Csv rows = Csv.open(input, "events.csv", "event", "year", "peril", "position", "radius", "severity");
-        int count = rows.remainingRows();
-        Events events =
-                new Events(new int[count], new int[count], new double[count], new double[count], new double[count]);
-        for (int event = 0; rows.next(); event++) {
-            events.readRow(rows, event, settings);
-        }
-        return events;
+/** A cursor over {@code events.csv}, which checks each row. There are millions, so nobody keeps them. */
+final class Events {
+    private static final String[] COLUMNS = {"event", "year", "peril", "position", "radius", "severity"};
+    private static final int SPLIT_BYTES = 4 << 20;
+
+    private final Table rows;
+    private final Settings settings;
+
+    int year;
+    int peril;
+    double position;
+    double radius;
+    double severity;
+
+    /** Takes the year of the event that comes before these rows, or 0. */
+    Events(Table rows, Settings settings, int previousYear) {
+        this.rows = rows;
+        this.settings = settings;
+        this.year = previousYear;
     }
 
-    private void readRow(Csv rows, int event, Settings settings) {
-        rows.integer("event", event, event);
-        years[event] = rows.integer("year", 0, settings.years() - 1);
-        if (event > 0 && years[event] < years[event - 1]) {
-            throw rows.mustBe("year", "at least the previous event's " + years[event - 1]);
+    static Events open(InputFile file, Settings settings) {
+        return new Events(Table.open(file, COLUMNS.clone()), settings, 0);
+    }
+
+    static List<Split> splits(InputFile file) {
+        return Table.splits(file, SPLIT_BYTES, COLUMNS.clone());
+    }
+
+    /** Moves to the next event, or returns false if there is none. */
+    boolean next() {
+        if (!rows.next()) {
+            return false;
         }
-        perils[event] = rows.integer("peril", 0, settings.perils() - 1);
-        positions[event] = rows.unsigned("position", Settings.MAX_NUMBER);
-        radii[event] = Settings.positive(rows, "radius", Settings.MAX_NUMBER);
-        severities[event] = rows.unsigned("severity", Settings.MAX_NUMBER);
+        int id = (int) rows.row();
+        int previousYear = year;
+        rows.integer("event", id, id);
+        year = rows.integer("year", 0, settings.years() - 1);
+        if (year < previousYear) {
+            throw rows.mustBe("year", "at least the previous event's " + previousYear);
+        }
+        peril = rows.integer("peril", 0, settings.perils() - 1);
+        position = rows.unsigned("position", Settings.MAX_NUMBER);
+        radius = Settings.positive(rows, "radius", Settings.MAX_NUMBER);
+        severity = rows.unsigned("severity", Settings.MAX_NUMBER);
+        return true;
     }
 }

@@ -3,6 +3,7 @@ package idem.examples.catloss;
 import idem.api.Csv;
 import idem.api.Input;
 import idem.api.InvalidInputException;
+import idem.api.Table;
 import java.util.List;
 
 /** The contents of {@code settings.csv}. */
@@ -56,7 +57,7 @@ record Settings(long seed, int years, int yearsPerPeriod, int samples, int peril
         return settings;
     }
 
-    static double positive(Csv rows, String column, double max) {
+    static double positive(Table rows, String column, double max) {
         double value = rows.unsigned(column, max);
         if (value == 0) {
             throw rows.mustBe(column, "above 0");

@@ -2,8 +2,13 @@ package idem.verifier.outcome;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.api.InvalidInputException;
+import idem.api.RequestFailedException;
 import idem.verifier.stored.Tag;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * An object that halted.
@@ -20,6 +25,9 @@ public record Failure(
         @Tag(4) String exception,
         @Tag(5) String location) {
     private static final int MOST_CHARS = 10_000;
+    private static final Pattern INVALID_INPUT = Pattern.compile(
+            "(?:" + RequestFailedException.class.getName() + ": )*" + InvalidInputException.class.getName() + ": (.*)",
+            Pattern.DOTALL);
 
     /** A report travels as UTF-8, which can't spell half of a surrogate pair, so no executor's has one. */
     public Failure {
@@ -39,6 +47,12 @@ public record Failure(
     Failure withoutMessage() {
         int colon = exception.indexOf(':');
         return colon < 0 ? this : new Failure(id, object, during, exception.substring(0, colon), location);
+    }
+
+    /** Returns the message of the {@link InvalidInputException} that halted it, by itself or through failed futures. */
+    public Optional<String> invalidInput() {
+        Matcher matcher = INVALID_INPUT.matcher(exception);
+        return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
     }
 
     /** Says what happened, in one line. */
