@@ -26,6 +26,9 @@ final class JobOptions {
     @Option(names = "--every", paramLabel = "N", description = "Keep only every Nth of the main job's policies.")
     private int everyNth = 1;
 
+    @Option(names = "--whole-hubs", description = "With --every, keep all the policies of the largest region and book.")
+    private boolean wholeHubs;
+
     /**
      * Gains nothing: 133.1 s against 69.5 with tasks, in one run on 200 machines under faults (docs/performance.md). So
      * it is off. Turn it on to see what a model costs as users first write it. See journal/working-through-a-stall.md.
@@ -46,7 +49,7 @@ final class JobOptions {
     }
 
     Job prepare(Workload workload, Path folder) throws IOException {
-        Job job = workload.prepare(new Variant(seed, changes, everyNth), folder.resolve("input"));
+        Job job = workload.prepare(variant(), folder.resolve("input"));
         return (eager || lanes) && job.program() == CatLoss.class
                 ? new Job(
                         lanes ? LanesCatLoss.class : EagerCatLoss.class, job.input(), job.busyObject(), job.publisher())
@@ -54,6 +57,10 @@ final class JobOptions {
     }
 
     Answer answer(Workload workload, Job job) throws IOException {
-        return workload.answer(new Variant(seed, changes, everyNth), job, Answers.inUsersCache());
+        return workload.answer(variant(), job, Answers.inUsersCache());
+    }
+
+    private Variant variant() {
+        return new Variant(seed, changes, everyNth, wholeHubs);
     }
 }

@@ -92,7 +92,7 @@ public enum Workload {
 
     /** Writes the whole input into {@code folder}, with {@code changes} to its settings. */
     public Job prepare(long seed, Map<String, String> changes, Path folder) throws IOException {
-        return prepare(new Variant(seed, changes, 1), folder);
+        return prepare(new Variant(seed, changes, 1, false), folder);
     }
 
     public Job prepare(Variant variant, Path folder) throws IOException {
@@ -101,7 +101,7 @@ public enum Workload {
             Files.writeString(file, settings);
         } else {
             Generator.write(size, variant.seed(), folder);
-            keepEvery(variant.everyNth(), folder.resolve(POLICIES));
+            PolicyFile.thin(folder.resolve(POLICIES), variant);
         }
         List<String> lines = new ArrayList<>(Files.readAllLines(file));
         variant.changes().forEach((key, value) -> {
@@ -109,7 +109,7 @@ public enum Workload {
             lines.add(key + "," + value);
         });
         Files.write(file, lines);
-        return new Job(program, folder, size == null ? busyObject : largestBook(folder), publisher);
+        return new Job(program, folder, size == null ? busyObject : PolicyFile.largestBook(folder.resolve(POLICIES)), publisher);
     }
 
     /** Finds the right answer to a job that {@link #prepare} made from the same arguments. It can take minutes. */
@@ -124,25 +124,5 @@ public enum Workload {
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
-    }
-
-    private static void keepEvery(int step, Path policies) throws IOException {
-        List<String> rows = Files.readAllLines(policies);
-        List<String> kept = new ArrayList<>(rows.subList(0, 1));
-        for (int row = 1; row < rows.size(); row += step) {
-            kept.add(kept.size() - 1 + "," + rows.get(row).split(",", 2)[1]);
-        }
-        Files.write(policies, kept);
-    }
-
-    /** The book with the most policies stands for the busiest, whose claims are not known until the run is over. */
-    private static String largestBook(Path input) throws IOException {
-        try (Stream<String> rows = Files.lines(input.resolve(POLICIES))) {
-            Map<String, Long> policiesByBook = rows.skip(1)
-                    .collect(Collectors.groupingBy(row -> row.split(",", 3)[1], TreeMap::new, Collectors.counting()));
-            return "book-"
-                    + Collections.max(policiesByBook.entrySet(), Map.Entry.comparingByValue())
-                            .getKey();
-        }
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.ports.Transit;
 import idem.engine.futures.ValueBatch;
 import idem.engine.links.Header;
 import idem.engine.ports.Network;
@@ -40,8 +41,8 @@ final class PacketRouter implements Network {
         this.runners = runners;
     }
 
-    void receive(int fromNode, byte[] packet) {
-        if (!route(fromNode, packet)) {
+    void receive(int fromNode, byte[] packet, Transit transit) {
+        if (!route(fromNode, packet, null, transit)) {
             keep(fromNode, packet);
         }
     }
@@ -76,7 +77,7 @@ final class PacketRouter implements Network {
 
     @Override
     public void toHostSharing(int to, byte[] head, SharedBytes rest, long lingerNs) {
-        if (to != node || !route(node, head, rest)) {
+        if (to != node || !route(node, head, rest, Transit.NONE)) {
             network.toHostSharing(to, head, rest, lingerNs);
         }
     }
@@ -87,11 +88,11 @@ final class PacketRouter implements Network {
     }
 
     private boolean route(int fromNode, byte[] packet) {
-        return route(fromNode, packet, null);
+        return route(fromNode, packet, null, Transit.NONE);
     }
 
     /** Hands a packet to its shard, or drops it if it is stale. Returns false if the owners known here are too old to tell. */
-    private boolean route(int fromNode, byte[] packet, @Nullable SharedBytes rest) {
+    private boolean route(int fromNode, byte[] packet, @Nullable SharedBytes rest, Transit transit) {
         List<Owner> known = owners;
         if (known.isEmpty()) {
             return false;
@@ -109,7 +110,7 @@ final class PacketRouter implements Network {
         ShardRunner runner = runners.get(to);
         if (runner != null) {
             long arrivedNs = arrivalOf(fromNode, packet);
-            Consumer<Shard> event = shard -> shard.receive(fromNode, packet, rest, arrivedNs);
+            Consumer<Shard> event = shard -> shard.receive(fromNode, packet, rest, transit, arrivedNs);
             if (PacketKind.of(packet) == PacketKind.BATCH) {
                 runner.send(new ValueBatch.Origin(Header.fromShard(packet), Header.fromIncarnation(packet)), event);
             } else {

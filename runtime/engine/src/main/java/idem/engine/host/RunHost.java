@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.ports.Transit;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -165,6 +166,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     public void receive(int fromNode, byte[] packet) {
+        receive(fromNode, packet, Transit.NONE);
+    }
+
+    /** Takes a packet whose way the network has timed. */
+    public void receive(int fromNode, byte[] packet, Transit transit) {
         unreachablePeers.heard(fromNode);
         if (fromNode != node) {
             contention.packetCame();
@@ -176,7 +182,7 @@ public final class RunHost implements AutoCloseable {
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
-            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet);
+            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet, transit);
         }
     }
 

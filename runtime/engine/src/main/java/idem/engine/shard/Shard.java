@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.ports.Transit;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
@@ -76,7 +77,7 @@ public final class Shard {
     }
 
     /** Takes a packet from another shard, or a node's subscription. One from this node may be only a header, with the {@code rest} in its log. */
-    public void receive(int fromNode, byte[] packet, @Nullable SharedBytes rest, long arrivedNs) {
+    public void receive(int fromNode, byte[] packet, @Nullable SharedBytes rest, Transit transit, long arrivedNs) {
         checkpointer.countPacketFrom(fromNode);
         if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
             for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
@@ -86,6 +87,7 @@ public final class Shard {
         }
         SharedBytes body = rest != null ? rest : SharedBytes.of(packet, Header.BATCH_BYTES);
         if (parts.links.receive(packet, body.length())) {
+            parts.tracer.expect(transit);
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {

@@ -1,5 +1,6 @@
 package idem.engine.trace;
 
+import idem.engine.ports.Transit;
 import org.jspecify.annotations.Nullable;
 
 /** What set some of a shard's objects going: an arrival, a result that one of them published, or the shard's birth. */
@@ -11,6 +12,8 @@ public final class Cause {
 
     /** Null if it is not an arrival. */
     final @Nullable Arrival arrival;
+
+    Transit transit = Transit.NONE;
 
     /** The first object that it woke, which stands for them all. */
     @Nullable

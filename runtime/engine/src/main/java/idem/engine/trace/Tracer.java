@@ -1,5 +1,7 @@
 package idem.engine.trace;
 
+import java.util.function.ObjLongConsumer;
+import idem.engine.ports.Transit;
 import static idem.engine.trace.RunClock.NS_PER_US;
 
 import java.util.function.Supplier;
@@ -22,6 +24,7 @@ public final class Tracer {
     private @Nullable Arrival arrival;
 
     private @Nullable Cause arrived;
+    private Transit transit = Transit.NONE;
 
     /** Makes a tracer for a shard that is about to be built. {@code latest} gives the object that runs or ran last. */
     public Tracer(NodeTrace node, Naming naming, ShardOrigin birth, Supplier<@Nullable Traced> latest) {
@@ -57,6 +60,11 @@ public final class Tracer {
         begin(sheet.doing(), nowNs);
     }
 
+    /** Hears how the batch that is about to be taken in has travelled. */
+    public void expect(Transit next) {
+        transit = next;
+    }
+
     /** Puts whatever is woken from now until {@link #tookIn} down to an arrival. */
     public void takeIn(Arrival next) {
         arrival = next.chain().length == 0 ? null : next;
@@ -84,6 +92,7 @@ public final class Tracer {
         }
         if (arrived == null && arrival != null) {
             arrived = new Cause(sheet, arrival);
+arrived.transit = transit;
         }
         return arrived;
     }
@@ -119,7 +128,7 @@ public final class Tracer {
 
     private Chain untilNow(Cause cause) {
         if (cause.chain == null && cause.arrival != null) {
-            cause.chain = follow(cause.arrival, cause.sinceNs, cause.waiter);
+            cause.chain = follow(cause.arrival, cause.transit, cause.sinceNs, cause.waiter);
         }
         Chain chain;
         if (cause.chain == null) {
@@ -147,7 +156,7 @@ public final class Tracer {
     }
 
     /** Extends the chain that came until it was taken in. Returns null if it is older than this shard. */
-    private @Nullable Chain follow(Arrival came, long takenNs, @Nullable Traced waiter) {
+    private @Nullable Chain follow(Arrival came, Transit stages, long takenNs, @Nullable Traced waiter) {
         Chain chain = Chain.decode(came.chain());
         // It may have come while earlier events were being taken in, whose time is on the sheet already.
         long arrivedNs = takenNs - Math.max(0, takenNs - came.arrivedNs());
@@ -162,12 +171,26 @@ public final class Tracer {
             chain = new Chain(WaitKind.FAILOVER, from, arrivedUs);
         }
         chain.addHop(WaitKind.SENDING, from, node.node, Math.min(came.sentUs(), arrivedUs) - chain.endUs());
-        long lingerUs = Math.min(HOPS * came.lingerNs() / NS_PER_US, arrivedUs - chain.endUs());
-        chain.addHop(WaitKind.LINGER, from, node.node, lingerUs);
+        if (came.fromNode() != Span.NO_NODE) {
+            addStages(chain, from, came.lingerNs(), stages, arrivedUs);
+        }
         chain.addHop(WaitKind.NETWORK, from, node.node, arrivedUs - chain.endUs());
         long checkpointNs = node.checkpointNsIn(arrivedNs, takenNs);
         sheet.addWait(WaitKind.CHECKPOINT, checkpointNs / NS_PER_US, waiter, chain);
         sheet.addWait(WaitKind.CORE, clock.toUs(takenNs) - chain.endUs(), waiter, chain);
         return chain;
+    }
+
+    /** Adds a batch's way but for its last leg. One that may linger waits in queues by design, so its stages are not told apart. */
+    private void addStages(Chain chain, int from, long lingerNs, Transit stages, long arrivedUs) {
+        ObjLongConsumer<WaitKind> add =
+                (kind, lengthUs) -> chain.addHop(kind, from, node.node, Math.min(lengthUs, arrivedUs - chain.endUs()));
+        if (lingerNs > 0) {
+            add.accept(WaitKind.LINGER, HOPS * lingerNs / NS_PER_US);
+        } else {
+            add.accept(WaitKind.QUEUED, stages.queuedUs());
+            add.accept(WaitKind.APPROACH, stages.approachUs());
+            add.accept(WaitKind.FORWARDING, stages.forwardingUs());
+        }
     }
 }

@@ -39,7 +39,13 @@ public enum WaitKind {
     @Tag(17)
     SAVING("the result was stored, and waited for a leader to record it"),
     @Tag(18)
-    UNTRACED("the trace was left behind by a shard that moved");
+    UNTRACED("the trace was left behind by a shard that moved"),
+    @Tag(19)
+    QUEUED("a batch waited for its sender's network thread, or for room in the socket"),
+    @Tag(20)
+    APPROACH("a batch was late in being read by a node that passed it on"),
+    @Tag(21)
+    FORWARDING("a batch waited at a node that passed it on");
 
     static final WaitKind[] ALL = values();
 
@@ -55,7 +61,10 @@ public enum WaitKind {
 
     /** Says whether it is spent between two nodes. */
     public boolean isHop() {
-        return this == SENDING || this == NETWORK || this == LINGER;
+        return switch (this) {
+            case SENDING, QUEUED, APPROACH, FORWARDING, NETWORK, LINGER -> true;
+            default -> false;
+        };
     }
 
     @SuppressWarnings("EnumOrdinal") // Nodes of different builds never meet.

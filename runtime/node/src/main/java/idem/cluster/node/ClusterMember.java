@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.ports.Transit;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
@@ -83,7 +84,7 @@ public final class ClusterMember implements AutoCloseable {
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
     public void start() {
         calls.serve(this::answer);
-        transport.onMessage(Service.HOST, (_, label, packet) -> toHost(label, packet));
+        transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
         transport.onOversized(Service.HOST, (label, why) -> hosts().ifPresent(now -> now.outOfMemory(label, why)));
@@ -199,10 +200,10 @@ public final class ClusterMember implements AutoCloseable {
                 .exceptionally(_ -> true);
     }
 
-    private void toHost(Label label, byte[] packet) {
+    private void toHost(Label label, byte[] packet, Transit transit) {
         Hosts now = hosts;
         if (now != null) {
-            now.receive(label, packet);
+            now.receive(label, packet, transit);
         }
     }
 

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.ports.Transit;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -90,16 +91,16 @@ final class Hosts implements AutoCloseable {
         for (Early packet : waiting) {
             if (hostOf(packet.label().run()) != null
                     || RunTag.numberIn(packet.label().run()) > view.lastRun()) {
-                receive(packet.label(), packet.packet());
+                receive(packet.label(), packet.packet(), Transit.NONE);
             }
         }
     }
 
-    void receive(Label label, byte[] packet) {
+    void receive(Label label, byte[] packet, Transit transit) {
         if (label.toNode() == node) {
             Hosted hosted = hostOf(label.run());
             if (hosted != null) {
-                hosted.host().receive(label.fromNode(), packet);
+                hosted.host().receive(label.fromNode(), packet, transit);
                 if (hosted.host().isSpent()) {
                     renew(label.run(), hosted);
                 }
@@ -149,7 +150,7 @@ final class Hosts implements AutoCloseable {
     /** A run's first packets can outrun the news that it has begun. Those of a run that was queued wait for one view. */
     private synchronized void receiveEarly(Label label, byte[] packet) {
         if (hostOf(label.run()) != null) {
-            receive(label, packet);
+            receive(label, packet, Transit.NONE);
         } else if (!stoppedTags.contains(label.run()) && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
             early.add(new Early(label, packet));
             earlyBytes += packet.length;

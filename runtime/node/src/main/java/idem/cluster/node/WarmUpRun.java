@@ -72,9 +72,9 @@ final class WarmUpRun {
     private Hosted host(Member member) {
         Hosted hosted =
                 factory.host(run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs);
-        stage.transportOf(member).onMessage(Service.HOST, (_, label, packet) -> {
+        stage.transportOf(member).onTimedMessage(Service.HOST, (_, label, packet, transit) -> {
             if (label.run() == run) {
-                hosted.host().receive(label.fromNode(), packet);
+                hosted.host().receive(label.fromNode(), packet, transit);
             }
         });
         return hosted;

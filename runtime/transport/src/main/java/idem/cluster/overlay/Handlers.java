@@ -1,5 +1,7 @@
 package idem.cluster.overlay;
 
+import idem.cluster.transport.TimedMessageHandler;
+import idem.engine.ports.Transit;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
@@ -25,13 +27,13 @@ import java.util.stream.Stream;
 
 /** Hands frames and news of links to whoever asked for them. A handler that throws harms nobody else. */
 public final class Handlers {
-    private final Map<Service, MessageHandler> messages = new ConcurrentHashMap<>();
+    private final Map<Service, TimedMessageHandler> messages = new ConcurrentHashMap<>();
     private final Map<Service, RequestHandler> requests = new ConcurrentHashMap<>();
     private final Map<Service, BiConsumer<Label, String>> oversized = new ConcurrentHashMap<>();
     private final List<LinkListener> listeners = new CopyOnWriteArrayList<>();
     private final DistinctLog log = new DistinctLog();
 
-    public void onMessage(Service service, MessageHandler handler) {
+    public void onMessage(Service service, TimedMessageHandler handler) {
         messages.put(service, handler);
     }
 
@@ -50,7 +52,7 @@ public final class Handlers {
     /** Acts on a message, a request or an answer that has reached its receiver. */
     public void take(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
         switch (frame.kind()) {
-            case MESSAGE, DATAGRAM -> deliver(from, frame.service(), frame.label(), frame.body());
+            case MESSAGE, DATAGRAM -> deliver(from, frame.service(), frame.label(), frame.body(), frame.transit());
             case OVERSIZED ->
                 oversized
                         .getOrDefault(frame.service(), (_, why) -> log.report(why))
@@ -61,11 +63,11 @@ public final class Handlers {
         }
     }
 
-    public void deliver(Peer from, Service service, Label label, byte[] body) {
-        MessageHandler handler = messages.get(service);
+    public void deliver(Peer from, Service service, Label label, byte[] body, Transit transit) {
+        TimedMessageHandler handler = messages.get(service);
         try {
             if (handler != null) {
-                handler.receive(from, label, body);
+                handler.receive(from, label, body, transit);
             }
         } catch (RuntimeException e) {
             report("a message for " + service + " was dropped", e);

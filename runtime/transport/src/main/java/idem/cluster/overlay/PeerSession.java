@@ -308,7 +308,8 @@ final class PeerSession {
             unescorted = frame.linger().equals(Linger.NONE) ? sent + 1 : unescorted;
         }
         receipts.sent(frame);
-        return hops.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
+        HopTimer timer = HopTimer.start(links.loop().nanoTime());
+        return hops.send(path.route(), frame.in(receipts.envelope(life, ++sent, path).timedBy(timer)));
     }
 
     private void signal(Frame signal, Path along) {

@@ -39,6 +39,7 @@ public final class Router {
     private final AtomicBoolean tickPending = new AtomicBoolean();
     private final SearchLimits limits;
     private final Map<Address, PeerSession> pairs = new ConcurrentHashMap<>();
+    private final Map<Address, BaseDelay> baseDelays = new ConcurrentHashMap<>();
     private final Map<Address, Loop.Timer> warming = new HashMap<>();
     private volatile Grid grid = Grid.UNKNOWN;
 
@@ -104,7 +105,7 @@ public final class Router {
         long[] stops = envelope.stops();
         for (int i = 1; i < stops.length - 1; i++) {
             if (stops[i] == ownKey) {
-                forward(frame, stops[i + 1]);
+                forward(frame.in(timedAtCorner(hop, envelope)), stops[i + 1]);
                 return;
             }
         }
@@ -123,6 +124,8 @@ public final class Router {
     }
 
     public void connectionBroke(Address hop, boolean wasOpen, IOException why) {
+        // It may come back with another clock.
+        baseDelays.remove(hop);
         if (wasOpen && grid.isLarge() && grid.isLive(hop.key()) && grid.areNeighbours(self, hop)) {
             reconnect(hop);
         }
@@ -217,6 +220,13 @@ public final class Router {
                 .distinct()
                 .limit(MOST_PROBES_PER_SWEEP)
                 .forEach(peer -> pairWith(peer).probe(grid));
+    }
+
+    private Envelope timedAtCorner(Address hop, Envelope envelope) {
+        long nowNs = links.loop().nanoTime();
+        int differenceUs = envelope.timer().elapsedUs(nowNs);
+        BaseDelay base = baseDelays.computeIfAbsent(hop, _ -> new BaseDelay(differenceUs, nowNs));
+        return envelope.timedBy(envelope.timer().forward(base.excessUs(differenceUs, nowNs), nowNs));
     }
 
     private void forward(Frame frame, long nextKey) {

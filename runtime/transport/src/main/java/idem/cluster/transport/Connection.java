@@ -374,7 +374,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static void writeNow(ChannelHandlerContext context, Frame frame) {
         ByteBuf out = context.alloc().ioBuffer();
-        frame.writeHeader(out);
+        frame.writeHeader(out, 0);
         context.writeAndFlush(out.writeBytes(frame.body()));
     }
 

@@ -5,13 +5,13 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * What a routed frame carries after its header. A node on the way reads only the stops, and changes nothing.
+ * What a routed frame carries after its header. A node on the way reads the stops, and changes only the timer.
  *
  * <pre>
- * 0      8        16         24      32
- * +------+--------+----------+-------+-----------------------+
- * | life | number | received | gapAt | 8 bytes for each stop |
- * +------+--------+----------+-------+-----------------------+
+ * 0      8        16         24      32      42
+ * +------+--------+----------+-------+-------+-----------------------+
+ * | life | number | received | gapAt | timer | 8 bytes for each stop |
+ * +------+--------+----------+-------+-------+-----------------------+
  * </pre>
  *
  * @param life the sender's
@@ -19,12 +19,21 @@ import java.util.Arrays;
  * @param received the highest number that has come the other way
  * @param gapAt the last number that came the other way without the one before it
  */
-public record Envelope(long life, long number, long received, long gapAt, long[] stops) {
+public record Envelope(long life, long number, long received, long gapAt, long[] stops, HopTimer timer) {
     public static final long UNNUMBERED = 0;
     public static final int MOST_STOPS = 6;
 
+    /** Makes one for a frame that is not timed. */
+    public Envelope(long life, long number, long received, long gapAt, long[] stops) {
+        this(life, number, received, gapAt, stops, HopTimer.NONE);
+    }
+
+    public Envelope timedBy(HopTimer next) {
+        return new Envelope(life, number, received, gapAt, stops, next);
+    }
+
     static int bytesFor(int stops) {
-        return stops == 0 ? 0 : (4 + stops) * Long.BYTES;
+        return stops == 0 ? 0 : (4 + stops) * Long.BYTES + HopTimer.BYTES;
     }
 
     /** Each life counts on from a number of its own, so that a word meant for an earlier one confirms nothing. */
@@ -33,7 +42,7 @@ public record Envelope(long life, long number, long received, long gapAt, long[]
     }
 
     static Envelope read(ByteBuffer in, int stops) {
-        Envelope envelope = new Envelope(in.getLong(), in.getLong(), in.getLong(), in.getLong(), new long[stops]);
+        Envelope envelope = new Envelope(in.getLong(), in.getLong(), in.getLong(), in.getLong(), new long[stops], HopTimer.read(in));
         Arrays.setAll(envelope.stops, _ -> in.getLong());
         return envelope;
     }
@@ -50,8 +59,9 @@ public record Envelope(long life, long number, long received, long gapAt, long[]
         return false;
     }
 
-    void write(ByteBuf out) {
+    void write(ByteBuf out, long nowNs) {
         out.writeLong(life).writeLong(number).writeLong(received).writeLong(gapAt);
+ timer.write(out, nowNs);
         for (long stop : stops) {
             out.writeLong(stop);
         }

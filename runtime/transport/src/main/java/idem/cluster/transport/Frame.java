@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import idem.engine.ports.Transit;
 import idem.engine.ports.SharedBytes;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -103,6 +104,10 @@ public record Frame(
         }
     }
 
+    public Transit transit() {
+        return envelope == null ? Transit.NONE : envelope.timer().transit();
+    }
+
     public long call() {
         return label.run();
     }
@@ -120,7 +125,7 @@ public record Frame(
     }
 
     @SuppressWarnings("EnumOrdinal") // The handshake has shown that both ends are the same build.
-    void writeHeader(ByteBuf out) {
+    void writeHeader(ByteBuf out, long nowNs) {
         out.writeInt(bodyBytes())
                 .writeByte(kind.ordinal())
                 .writeByte(service.ordinal())
@@ -128,7 +133,7 @@ public record Frame(
                 .writeByte(linger.shift());
         out.writeLong(label.run()).writeInt(label.fromNode()).writeInt(label.toNode());
         if (envelope != null) {
-            envelope.write(out);
+            envelope.write(out, nowNs);
         }
     }
 

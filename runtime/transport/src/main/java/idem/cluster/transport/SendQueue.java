@@ -100,7 +100,7 @@ final class SendQueue {
                 if (frame == null) {
                     break;
                 }
-                frame.writeHeader(out);
+                frame.writeHeader(out, nowNs);
                 written = 0;
             }
             int slice = Math.min(frame.bodyBytes() - written, out.writableBytes());

@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import idem.engine.ports.Transit;
 import idem.cluster.overlay.Grid;
 import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
@@ -148,6 +149,10 @@ public final class Transport implements AutoCloseable {
     }
 
     public void onMessage(Service service, MessageHandler handler) {
+        onTimedMessage(service, (from, label, body, _) -> handler.receive(from, label, body));
+    }
+
+    public void onTimedMessage(Service service, TimedMessageHandler handler) {
         handlers.onMessage(service, handler);
     }
 
@@ -180,7 +185,7 @@ public final class Transport implements AutoCloseable {
         if (to.equals(self.address())) {
             // A handler never runs inside its sender's call.
             loop.execute(
-                    () -> handlers.deliver(self, service, label, message.whole().body()));
+                    () -> handlers.deliver(self, service, label, message.whole().body(), Transit.NONE));
         } else if (router != null && service.isRouted()) {
             router.send(to, message);
         } else {

@@ -218,7 +218,7 @@ class AdmissionTest {
 
     private static byte[] bytesOf(Frame frame) {
         ByteBuf out = Unpooled.buffer();
-        frame.writeHeader(out);
+        frame.writeHeader(out, 0);
         return Arrays.copyOf(out.writeBytes(frame.body()).array(), out.readableBytes());
     }
 }

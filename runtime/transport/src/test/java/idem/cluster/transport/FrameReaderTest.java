@@ -49,7 +49,7 @@ class FrameReaderTest {
         ByteBuf stream = Unpooled.buffer();
         new Frame(Frame.Kind.MESSAGE, Service.HOST, label, new byte[3 << 20])
                 .in(envelope)
-                .writeHeader(stream);
+                .writeHeader(stream, 0);
         stream.writeZero(3 << 20).writeBytes(bytesOf(new byte[] {42}));
 
         FrameReader reader = new FrameReader();
@@ -62,7 +62,7 @@ class FrameReaderTest {
 
     private static ByteBuf bytesOf(byte[] body) {
         ByteBuf out = Unpooled.buffer();
-        new Frame(Frame.Kind.MESSAGE, Service.HOST, Label.NONE, body).writeHeader(out);
+        new Frame(Frame.Kind.MESSAGE, Service.HOST, Label.NONE, body).writeHeader(out, 0);
         return out.writeBytes(body);
     }
 }
