@@ -39,7 +39,8 @@ final class PolicyFile {
     }
 
     private static String commonest(List<String> rows, Function<String, String> keyOf) {
-        Map<String, Long> counts = rows.stream().collect(Collectors.groupingBy(keyOf, TreeMap::new, Collectors.counting()));
+        Map<String, Long> counts =
+                rows.stream().collect(Collectors.groupingBy(keyOf, TreeMap::new, Collectors.counting()));
         return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 

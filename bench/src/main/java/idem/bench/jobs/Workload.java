@@ -22,14 +22,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What can be run by name. Each of the smaller programs is sized to take some seconds. */
@@ -109,7 +105,11 @@ public enum Workload {
             lines.add(key + "," + value);
         });
         Files.write(file, lines);
-        return new Job(program, folder, size == null ? busyObject : PolicyFile.largestBook(folder.resolve(POLICIES)), publisher);
+        return new Job(
+                program,
+                folder,
+                size == null ? busyObject : PolicyFile.largestBook(folder.resolve(POLICIES)),
+                publisher);
     }
 
     /** Finds the right answer to a job that {@link #prepare} made from the same arguments. It can take minutes. */

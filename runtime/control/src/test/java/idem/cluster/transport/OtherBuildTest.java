@@ -43,7 +43,7 @@ class OtherBuildTest {
 
     private static byte[] bytesOf(Frame frame) {
         ByteBuf out = Unpooled.buffer();
-        frame.writeHeader(out);
+        frame.writeHeader(out, 0);
         return Arrays.copyOf(out.writeBytes(frame.body()).array(), out.readableBytes());
     }
 }

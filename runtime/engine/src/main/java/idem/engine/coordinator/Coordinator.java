@@ -125,7 +125,7 @@ public final class Coordinator {
             broadcaster.announce(views, previous, checkpointWanted);
         }
         decide(known);
-        mover.lendTasks();
+        mover.lendTasks(known);
     }
 
     public synchronized void receive(int node, byte[] packet) {

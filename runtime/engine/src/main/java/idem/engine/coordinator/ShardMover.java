@@ -74,7 +74,8 @@ final class ShardMover {
         }
     }
 
-    void lendTasks() {
+    void lendTasks(EpochContext now) {
+        lending.spare(now.views().dedicated());
         lending.plan(pool.admitted(), nanoClock.getAsLong())
                 .forEach((node, shares) -> network.toHost(node, new Direction.Lend(shares).toPacket()));
     }

@@ -1,6 +1,7 @@
 package idem.engine.coordinator;
 
 import idem.engine.checkpoint.Layer;
+import idem.engine.placement.Dedication;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.Retention;
@@ -29,6 +30,7 @@ final class Views {
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
     private final long reportGapNs;
+    private final List<Integer> dedicated;
 
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
@@ -38,7 +40,12 @@ final class Views {
         this.state = state;
         this.shortHanded = shortHanded;
         this.hosts = hosts;
+        dedicated = Dedication.nodesOf(state.line(), state.course().nodes(), hosts);
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
+    }
+
+    List<Integer> dedicated() {
+        return dedicated;
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
@@ -50,7 +57,7 @@ final class Views {
                 course.epoch(), course.committed(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
 
         Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
-        return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention);
+        return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, dedicated);
     }
 
     /** A host that joined during this epoch tidies its disk later. */

@@ -1,10 +1,10 @@
 package idem.engine.host;
 
-import idem.engine.ports.Transit;
 import idem.engine.futures.ValueBatch;
 import idem.engine.links.Header;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.Transit;
 import idem.engine.run.Owner;
 import idem.engine.shard.Shard;
 import idem.engine.trace.RunClock;

@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.ports.Transit;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -13,6 +12,7 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
 import idem.engine.ports.Threads;
+import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -362,7 +362,10 @@ public final class RunHost implements AutoCloseable {
                 lifecycle.spend(Math.max(epoch, ownership.epoch()));
             }
         } else if (view.standing().isAfter(ownership.standing())) {
-            adoptOrGiveUp(() -> adopter.adopt(view));
+            adoptOrGiveUp(() -> {
+                network.dedicate(view.dedicated());
+                adopter.adopt(view);
+            });
         } else {
             // A new coordinator begins by telling every host what it probably knows.
             reporter.doubt();

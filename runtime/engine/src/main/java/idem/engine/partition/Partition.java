@@ -42,7 +42,8 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
             cut(graph, new LocalityOrder(order, walk.depths()), shardOf, shards, count);
             shards = Math.max(wantedShards, shards + count);
         }
-        return new Partition(shards, shardOf, PlacementOrder.of(roles, walk, shardOf, shards));
+        PlacementOrder line = PlacementOrder.of(roles, walk, shardOf, shards);
+        return new Partition(shards, shardOf, line.withDedicated(HeaviestHubs.shardsOf(graph, roles, shardOf, nodes)));
     }
 
     /** Adds empty shards, for children, until there are so many. */

@@ -35,6 +35,7 @@ public final class Lending {
     private static final double LEAST_SPARE_CORES = 0.1;
 
     private final Map<Integer, Backlog> backlogsByNode = new HashMap<>();
+    private List<Integer> dedicated = List.of();
     private long dueNs;
     private long hurriedUntilNs;
 
@@ -63,6 +64,11 @@ public final class Lending {
         dueNs = nowNs;
     }
 
+    /** Hears which nodes have a {@link Dedication}. They borrow nothing, and lend whatever tasks they have. */
+    public void spare(List<Integer> nodes) {
+        dedicated = nodes;
+    }
+
     /** Hears how long a node's own tasks that could be lent would take, and those that it has borrowed. */
     public void hear(int node, long lendableNs, long borrowedNs, List<ShardLoad> loads) {
         Backlog backlog = backlogsByNode.computeIfAbsent(node, _ -> new Backlog());
@@ -88,7 +94,9 @@ public final class Lending {
             Backlog backlog = backlogsByNode.get(member.node());
             if (backlog != null) {
                 nodes.add(member.node());
-                backlog.spareCores = Math.max(LEAST_SPARE_CORES, member.cores() - backlog.busyCores);
+                backlog.spareCores = dedicated.contains(member.node())
+                        ? LEAST_SPARE_CORES
+                        : Math.max(LEAST_SPARE_CORES, member.cores() - backlog.busyCores);
                 allNs += (double) backlog.waitingNs;
                 allCores += backlog.spareCores;
             }
@@ -102,6 +110,7 @@ public final class Lending {
     private Map<Integer, List<Share>> pair(List<Integer> aheadFirst, double meanNs) {
         Map<Integer, List<Share>> shares = new TreeMap<>();
         Queue<Integer> borrowers = new ArrayDeque<>(aheadFirst);
+        borrowers.removeAll(dedicated);
         for (int node : aheadFirst.reversed()) {
             Backlog lender = backlogOf(node);
             if (lender.timeNs() <= (1 + TOLERATED_SHARE) * meanNs + TOLERATED_NS) {

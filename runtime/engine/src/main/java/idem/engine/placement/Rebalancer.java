@@ -120,11 +120,17 @@ public final class Rebalancer {
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
     public Map<Integer, Integer> deal(List<Member> members) {
         List<Member> willing = willing(members);
+        var dedication = new Dedication(line, willing.size());
+        PlacementOrder rest = dedication.withoutRoomIn(line);
+        return dedication.deal(willing, among -> deal(rest, among));
+    }
+
+    private Map<Integer, Integer> deal(PlacementOrder order, List<Member> willing) {
         List<PlacementProblem.Node> nodes = willing.stream()
                 .map(member -> new PlacementProblem.Node(member.cores(), 1, 0))
                 .toList();
         int[] nobody = IntStream.generate(() -> NOWHERE).limit(traffic.length).toArray();
-        return moves(nobody, Placer.deal(line, traffic.length, nodes), willing);
+        return moves(nobody, Placer.deal(order, traffic.length, nodes), willing);
     }
 
     /**
@@ -193,7 +199,7 @@ public final class Rebalancer {
             measure(nowNs);
         }
         List<Member> willing = willing(members);
-        PlacementProblem forecast = forecast(owners, willing);
+        PlacementProblem forecast = forecast(owners, owners, willing);
         if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(forecast), willing);
         }
@@ -245,7 +251,7 @@ public final class Rebalancer {
         int[] prepared = IntStream.range(0, owners.length)
                 .map(shard -> successors.getOrDefault(shard, NOWHERE))
                 .toArray();
-        return Placer.house(forecast(staying, willing), (shard, position) -> {
+        return Placer.house(forecast(owners, staying, willing), (shard, position) -> {
             int node = nodes[position];
             return node == prepared[shard]
                     ? 0
@@ -287,7 +293,10 @@ public final class Rebalancer {
         return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
     }
 
-    private PlacementProblem forecast(int[] owners, List<Member> members) {
+    /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
+    private PlacementProblem forecast(int[] present, int[] owners, List<Member> members) {
+        var dedication = new Dedication(line, members.size());
+        Set<Integer> dedicated = Set.copyOf(dedication.nodes(present));
         Map<Integer, Integer> positions = new HashMap<>();
         members.forEach(member -> positions.put(member.node(), positions.size()));
         List<PlacementProblem.Shard> shards = new ArrayList<>();
@@ -301,7 +310,7 @@ public final class Rebalancer {
                     shard >= line.firstHub(),
                     stateBytes[shard],
                     traffic[shard],
-                    stallSeconds[shard]));
+                    dedication.covers(shard) ? Double.POSITIVE_INFINITY : stallSeconds[shard]));
             heldBytes.merge(owners[shard], stateBytes[shard] - waitingBytes[shard], Long::sum);
         }
         // A run that is larger than the nodes would like must still be balanced, though no node may become the fullest.
@@ -312,7 +321,7 @@ public final class Rebalancer {
         }
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
-            boolean closed = outgrewNode && heldBytes.containsKey(member.node());
+            boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             nodes.add(new PlacementProblem.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
         }

@@ -1,5 +1,7 @@
 package idem.engine.ports;
 
+import java.util.List;
+
 /**
  * Carries one run's packets between nodes. A node's number stands for one life of one process, and is never reused.
  *
@@ -29,6 +31,9 @@ public interface Network {
     default int firstHop(int node) {
         return node;
     }
+
+    /** Names the nodes that this run needs to be spared other nodes' frames and checkpoints, in place of those named before. */
+    default void dedicate(List<Integer> nodes) {}
 
     /** Says whether so much is arriving at this node that packets for it may be seconds late, with nothing broken. */
     default boolean isSwamped() {

@@ -1,6 +1,5 @@
 package idem.engine.ports;
 
-
 /**
  * How long a packet spent at each stage of its way but the last, which is the leg to its receiver.
  *

@@ -24,6 +24,7 @@ public sealed interface Direction {
      * @param shortHanded whether some nodes are away, so that those may be more than the host has room for
      * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
+     * @param dedicated the nodes that are kept for the run's heaviest hubs
      */
     record View(
             int since,
@@ -32,7 +33,8 @@ public sealed interface Direction {
             List<Start> starts,
             boolean shortHanded,
             List<BlobRef> packs,
-            Retention retention)
+            Retention retention,
+            List<Integer> dedicated)
             implements Direction {}
 
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */

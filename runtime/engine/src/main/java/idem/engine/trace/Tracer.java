@@ -1,9 +1,9 @@
 package idem.engine.trace;
 
-import java.util.function.ObjLongConsumer;
-import idem.engine.ports.Transit;
 import static idem.engine.trace.RunClock.NS_PER_US;
 
+import idem.engine.ports.Transit;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,7 @@ public final class Tracer {
         }
         if (arrived == null && arrival != null) {
             arrived = new Cause(sheet, arrival);
-arrived.transit = transit;
+            arrived.transit = transit;
         }
         return arrived;
     }

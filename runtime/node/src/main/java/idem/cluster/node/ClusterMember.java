@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.engine.ports.Transit;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
@@ -26,6 +25,7 @@ import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Transit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

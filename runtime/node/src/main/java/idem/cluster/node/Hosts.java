@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.engine.ports.Transit;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -14,6 +13,7 @@ import idem.cluster.transport.RunTag;
 import idem.cluster.transport.Transport;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Transit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -196,5 +197,6 @@ final class Hosts implements AutoCloseable {
         Hosted hosted = tagged.hosted();
         hosted.host().close();
         hosted.release().run();
+        transport.dedicate(tagged.tag(), Set.of());
     }
 }

@@ -10,7 +10,9 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedBytes;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
@@ -63,6 +65,16 @@ final class RunNetwork implements Network {
         Address address = directory.addressOf(node);
         List<Integer> there = address == null ? List.of() : directory.nodesAt(transport.firstHop(address));
         return there.size() == 1 ? there.getFirst() : node;
+    }
+
+    @Override
+    public void dedicate(List<Integer> nodes) {
+        transport.dedicate(
+                runTag,
+                nodes.stream()
+                        .map(directory::addressOf)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toSet()));
     }
 
     @Override

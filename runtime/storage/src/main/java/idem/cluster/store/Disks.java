@@ -151,15 +151,17 @@ final class Disks {
                 .toList();
     }
 
-    /** The shunned, the draining and one machine's come last. Among the rest the favoured come first, in their order. */
+    /** The shunned, the draining, one machine's and the dedicated come last. Among the rest the favoured come first, in their order. */
     private List<Disk> ring(int origin, String avoidedMachine, List<Address> favoured) {
         Map<Address, Integer> ranks = new HashMap<>();
         favoured.forEach(address -> ranks.put(address, ranks.size()));
         Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
+        Grid grid = transport.grid();
         return view().liveList.stream()
                 .sorted(Comparator.<Disk, Boolean>comparing(shunned::contains)
                         .thenComparing(disk -> directory.isDraining(disk.id()))
                         .thenComparing(disk -> disk.machine().equals(avoidedMachine))
+                        .thenComparing(disk -> grid.isDedicated(disk.address()))
                         .thenComparingInt(disk -> ranks.getOrDefault(disk.address(), ranks.size()))
                         .thenComparing(disk -> disk.id() <= origin)
                         .thenComparingInt(Disk::id))

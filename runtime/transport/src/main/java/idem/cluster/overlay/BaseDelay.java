@@ -1,6 +1,5 @@
 package idem.cluster.overlay;
 
-
 /**
  * Tells how late a neighbour's frames are, though the two clocks differ, as LEDBAT does: the least recent difference between a
  * frame's stamp and its arrival stands for no delay. It is thread-safe.

@@ -42,6 +42,7 @@ public final class Grid {
     private final List<Address> voters;
     private final boolean large;
     private final Set<Address> returning;
+    private final Set<Address> dedicated;
 
     /**
      * @param places every node, alive or not, in an order that lasts
@@ -53,24 +54,28 @@ public final class Grid {
         this.voters = List.copyOf(voters);
         this.large = large;
         returning = Set.of();
+        dedicated = Set.of();
         for (int place = 0; place < places.size(); place++) {
             placeByKey.put(places.get(place).key(), place);
         }
         live.stream().mapToInt(this::placeOf).filter(place -> place >= 0).forEach(place -> this.live[place] = true);
     }
 
-    private Grid(Grid same, Set<Address> returning) {
+    private Grid(Grid same, Set<Address> returning, Set<Address> dedicated) {
         places = same.places;
         placeByKey.putAll(same.placeByKey);
         live = same.live;
         voters = same.voters;
         large = same.large;
         this.returning = Set.copyOf(returning);
+        this.dedicated = Set.copyOf(dedicated);
     }
 
     /** Returns this grid, with some nodes that are spared other nodes' frames even more than voters are. */
-    Grid sparing(Set<Address> justBack) {
-        return justBack.isEmpty() && returning.isEmpty() ? this : new Grid(this, justBack);
+    Grid sparing(Set<Address> justBack, Set<Address> hubs) {
+        return justBack.isEmpty() && returning.isEmpty() && hubs.equals(dedicated)
+                ? this
+                : new Grid(this, justBack, hubs);
     }
 
     /** Lists the live nodes that an {@code earlier} grid knew, and took for lost. */
@@ -85,6 +90,15 @@ public final class Grid {
     /** Says whether a node has just come back, and has few connections yet. */
     public boolean isReturning(Address node) {
         return returning.contains(node);
+    }
+
+    /** Says whether a run keeps a node for one of its heaviest hubs. */
+    public boolean isDedicated(Address node) {
+        return dedicated.contains(node);
+    }
+
+    boolean burdensDedicated(Path path) {
+        return path.hops() > 1 && isDedicated(path.firstHop());
     }
 
     public boolean isLarge() {
@@ -168,9 +182,11 @@ public final class Grid {
         RandomGenerator ofPair = new SplittableRandom(from.key() + to.key());
         List<Path> shortest = shortest(from, to);
         List<Path> warm = shortest.stream().filter(this::isWarm).toList();
+        List<Path> free = warm.stream().filter(path -> !burdensDedicated(path)).toList();
         List<Path> sparing =
-                warm.stream().filter(path -> !voters.contains(path.firstHop())).toList();
+                free.stream().filter(path -> !voters.contains(path.firstHop())).toList();
         return oneOf(sparing, ofPair)
+                .or(() -> oneOf(free, ofPair))
                 .or(() -> oneOf(warm, ofPair))
                 .or(() -> detours(from, to, 1, ofPair).filter(this::isWarm).findFirst())
                 .or(() -> oneOf(shortest, ofPair))

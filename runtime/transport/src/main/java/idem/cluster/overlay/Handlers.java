@@ -1,19 +1,18 @@
 package idem.cluster.overlay;
 
-import idem.cluster.transport.TimedMessageHandler;
-import idem.engine.ports.Transit;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
-import idem.cluster.transport.MessageHandler;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.PendingCalls;
 import idem.cluster.transport.RequestFailedException;
 import idem.cluster.transport.RequestHandler;
 import idem.cluster.transport.Service;
+import idem.cluster.transport.TimedMessageHandler;
+import idem.engine.ports.Transit;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

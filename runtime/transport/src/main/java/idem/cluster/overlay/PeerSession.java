@@ -1,5 +1,6 @@
 package idem.cluster.overlay;
 
+import idem.cluster.transport.HopTimer;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
@@ -197,7 +198,7 @@ final class PeerSession {
         usual = grid.usual(self, peer);
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
-        } else if (!open) {
+        } else if (!open || (wasUsual && grid.burdensDedicated(path) && !grid.burdensDedicated(usual))) {
             change(usual);
         }
     }
@@ -309,7 +310,8 @@ final class PeerSession {
         }
         receipts.sent(frame);
         HopTimer timer = HopTimer.start(links.loop().nanoTime());
-        return hops.send(path.route(), frame.in(receipts.envelope(life, ++sent, path).timedBy(timer)));
+        return hops.send(
+                path.route(), frame.in(receipts.envelope(life, ++sent, path).timedBy(timer)));
     }
 
     private void signal(Frame signal, Path along) {

@@ -1,5 +1,6 @@
 package idem.cluster.overlay;
 
+import java.util.stream.Collectors;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Call;
@@ -41,6 +42,7 @@ public final class Router {
     private final Map<Address, PeerSession> pairs = new ConcurrentHashMap<>();
     private final Map<Address, BaseDelay> baseDelays = new ConcurrentHashMap<>();
     private final Map<Address, Loop.Timer> warming = new HashMap<>();
+    private final Map<Long, Set<Address>> dedicatedByRun = new HashMap<>();
     private volatile Grid grid = Grid.UNKNOWN;
 
     public Router(Address self, Links links, Handlers handlers) {
@@ -66,6 +68,14 @@ public final class Router {
             }
         });
         wake();
+    }
+
+    /** Routes around the nodes that a run keeps for its heaviest hubs, until it names others, or none. */
+    public synchronized void dedicate(long runTag, Set<Address> nodes) {
+        if (!nodes.equals(dedicatedByRun.getOrDefault(runTag, Set.of()))) {
+            dedicatedByRun.compute(runTag, (_, _) -> nodes.isEmpty() ? null : nodes);
+            spareIn(grid);
+        }
     }
 
     /** Takes both corners, the path that is in use, and some detours that are drawn anew each time. */
@@ -158,13 +168,19 @@ public final class Router {
             Optional.ofNullable(warming.put(node, links.loop().after(WARM_UP, () -> warmed(node))))
                     .ifPresent(Loop.Timer::cancel);
         }
-        grid = view.sparing(warming.keySet());
+        spareIn(view);
         return grid;
     }
 
     private synchronized void warmed(Address node) {
         warming.remove(node);
-        grid = grid.sparing(warming.keySet());
+        spareIn(grid);
+    }
+
+    private void spareIn(Grid view) {
+        grid = view.sparing(
+                warming.keySet(),
+                dedicatedByRun.values().stream().flatMap(Set::stream).collect(Collectors.toSet()));
     }
 
     /** Starts the timers, which stop whenever no pair needs them: a thousand idle nodes on one machine must cost little. */

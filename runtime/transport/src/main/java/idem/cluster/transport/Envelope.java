@@ -42,7 +42,8 @@ public record Envelope(long life, long number, long received, long gapAt, long[]
     }
 
     static Envelope read(ByteBuffer in, int stops) {
-        Envelope envelope = new Envelope(in.getLong(), in.getLong(), in.getLong(), in.getLong(), new long[stops], HopTimer.read(in));
+        Envelope envelope = new Envelope(
+                in.getLong(), in.getLong(), in.getLong(), in.getLong(), new long[stops], HopTimer.read(in));
         Arrays.setAll(envelope.stops, _ -> in.getLong());
         return envelope;
     }
@@ -61,7 +62,7 @@ public record Envelope(long life, long number, long received, long gapAt, long[]
 
     void write(ByteBuf out, long nowNs) {
         out.writeLong(life).writeLong(number).writeLong(received).writeLong(gapAt);
- timer.write(out, nowNs);
+        timer.write(out, nowNs);
         for (long stop : stops) {
             out.writeLong(stop);
         }

@@ -1,7 +1,7 @@
 package idem.cluster.transport;
 
-import idem.engine.ports.Transit;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.Transit;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;

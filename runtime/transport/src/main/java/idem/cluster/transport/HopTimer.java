@@ -42,7 +42,9 @@ public record HopTimer(int stampUs, Transit transit, boolean forwarded) {
 
     static HopTimer read(ByteBuffer in) {
         return new HopTimer(
-                in.getInt(), new Transit(in.getChar() * UNIT_US, in.getChar() * UNIT_US, in.getChar() * UNIT_US), false);
+                in.getInt(),
+                new Transit(in.getChar() * UNIT_US, in.getChar() * UNIT_US, in.getChar() * UNIT_US),
+                false);
     }
 
     void write(ByteBuf out, long nowNs) {

@@ -1,15 +1,16 @@
 package idem.cluster.transport;
 
-import idem.engine.ports.Transit;
 import idem.cluster.overlay.Grid;
 import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
 import idem.cluster.time.Loop;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.Transit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -136,6 +137,11 @@ public final class Transport implements AutoCloseable {
     /** Routes by a new view of the cluster. Until the first, every peer is reached directly. */
     public void follow(Grid grid) {
         Objects.requireNonNull(router).follow(grid);
+    }
+
+    /** Names the nodes that a run keeps for its heaviest hubs, in place of those that it named before. Paths avoid them. */
+    public void dedicate(long runTag, Set<Address> nodes) {
+        Objects.requireNonNull(router).dedicate(runTag, nodes);
     }
 
     /** Returns the node that routed frames for {@code peer} go to first just now. */

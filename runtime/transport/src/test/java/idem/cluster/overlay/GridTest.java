@@ -37,7 +37,7 @@ class GridTest {
     void aPairWhoseCornersHaveBothJustReturnedGoesRoundThem() {
         List<Address> nodes = nodes(64);
         Set<Address> corners = Set.of(nodes.get(2), nodes.get(7));
-        Grid grid = new Grid(nodes, nodes, List.of(), true).sparing(corners);
+        Grid grid = new Grid(nodes, nodes, List.of(), true).sparing(corners, Set.of());
         assertThat(stopsAlongGrid(grid, grid.usual(nodes.get(3), nodes.get(6))))
                 .hasSize(4)
                 .doesNotContainAnyElementsOf(corners);
