@@ -27,6 +27,11 @@ public final class Links {
     /** For what nobody waits for. */
     static final long IDLE_LINGER_NS = 1 << 29;
 
+    /** So many batches cost about a tenth of a usual slice, in this thread and the network's. */
+    private static final int BATCHES_PER_SLICE = 32;
+
+    private static final int MOST_SLICES_JOINED = 16;
+
     private final int shard;
     private final int incarnation;
     private final WriteCoalescer coalescer;
@@ -45,6 +50,11 @@ public final class Links {
     private long logBytes;
     private long backlogBytes;
     private long remoteBatches;
+
+    /** The batches with requests that have left the node in this turn, and in the last turn that sent any. */
+    private int batchesInTurn;
+
+    private int batchesPerTurn;
 
     /** Batches that a checkpoint must hold, in order, for one receiver. */
     public record InFlight(int receiver, List<Batch> batches) {}
@@ -100,6 +110,7 @@ public final class Links {
 
     /** Sends a batch that has requests, replies or values. It lingers for as long as the receiver has said it may. */
     public void send(int receiver, List<FutureName> unsettled) {
+        batchesInTurn += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         send(receiver, unsettled, false, to(receiver).lingerNs());
     }
 
@@ -152,6 +163,16 @@ public final class Links {
     /** As {@link #flush}, and lets go of the other shards' packets that were waiting for this one's. */
     public void endTurn() {
         burst.flush(true);
+        batchesPerTurn = batchesInTurn > 0 ? batchesInTurn : batchesPerTurn;
+        batchesInTurn = 0;
+    }
+
+    /**
+     * Returns for how many usual slices the shard's objects should run before they send. Each slice ends with a batch for every
+     * receiver, so a shard with hundreds would spend more on its batches than on what is in them.
+     */
+    public int slicesPerTurn() {
+        return Math.clamp(batchesPerTurn / BATCHES_PER_SLICE, 1, MOST_SLICES_JOINED);
     }
 
     public boolean hasUnflushed() {

@@ -1,9 +1,9 @@
 package idem.cluster.overlay;
 
-import idem.cluster.transport.HopTimer;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
+import idem.cluster.transport.HopTimer;
 import idem.cluster.transport.Linger;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.PendingCalls;

@@ -1,6 +1,5 @@
 package idem.cluster.overlay;
 
-import java.util.stream.Collectors;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Call;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
