@@ -1,5 +1,6 @@
 package idem.cluster.transport;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.transport.Ends.End;
@@ -58,6 +59,24 @@ class RoutingTest {
             mesh.node(3).send(mesh.node(6), 2, PING);
             assertThat(mesh.node(6).next().label().fromNode()).isEqualTo(2);
             assertThat(mesh.node(10).resets()).isEmpty();
+        }
+    }
+
+    @Test
+    void pathsLeaveADedicatedCornerUntilNoRunNeedsIt() throws Exception {
+        try (Mesh mesh = new Mesh(9, true)) {
+            Transport sender = mesh.node(3).transport();
+            Address corner = mesh.node(mesh.cornerOf(3, 6)).address();
+            mesh.node(3).send(mesh.node(6), 0, PING);
+            sender.dedicate(1, Set.of(corner));
+            sender.dedicate(2, Set.of(corner));
+            sender.dedicate(1, Set.of());
+
+            assertThat(sender.firstHop(mesh.node(6).address())).isNotEqualTo(corner);
+            mesh.exchange(List.of(3, 6));
+
+            sender.dedicate(2, Set.of());
+            assertThat(sender.grid().isDedicated(corner)).isFalse();
         }
     }
 
