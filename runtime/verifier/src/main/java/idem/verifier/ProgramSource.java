@@ -1,5 +1,6 @@
 package idem.verifier;
 
+import java.util.concurrent.CompletableFuture;
 import idem.api.Program;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.Originals;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The class files of a program that has not been checked yet. None of its code has run. */
 public final class ProgramSource {
     private final String entryClass;
+    private final CompletableFuture<Originals> passedCode = new CompletableFuture<>();
     private final Function<String, byte @Nullable []> classFilesByPath;
     private final Predicate<String> isLibraryByPath;
     private final Map<String, byte[]> read = new ConcurrentHashMap<>();
@@ -107,6 +109,11 @@ public final class ProgramSource {
         return ProgramLoader.isProvided(name.replace('/', '.'))
                 ? null
                 : read.computeIfAbsent(name.replace('.', '/') + ".class", classFilesByPath);
+    }
+
+    /** {@return the class files, once a check has passed them, which is before it runs the wiring} */
+    public CompletableFuture<Originals> passedCode() {
+        return passedCode;
     }
 
     /** {@return all that has been read so far} */

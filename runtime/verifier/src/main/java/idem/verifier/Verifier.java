@@ -115,6 +115,9 @@ public final class Verifier {
 
     private CheckedProgram checkAll() {
         CheckedCode code = readCode();
+        if (codeRefusals.isEmpty()) {
+            source.passedCode().complete(source.originals());
+        }
         try {
             return wire(code, false);
         } catch (RefusedException _) {

@@ -1,5 +1,7 @@
 package idem.cli;
 
+import java.util.concurrent.CompletableFuture;
+import idem.verifier.Originals;
 import idem.api.Input;
 import idem.cli.manifest.HashedInput;
 import idem.cli.report.RefusalReport;
@@ -63,6 +65,7 @@ final class ProgramOptions {
 
     private @Nullable HashedInput hashed;
     private @Nullable SettingsOverlay overlay;
+    private final CompletableFuture<Originals> passedCode = new CompletableFuture<>();
 
     /** Returns these options as they could be typed again. */
     String asTyped() {
@@ -78,9 +81,15 @@ final class ProgramOptions {
         return String.valueOf(Path.of(program).getFileName());
     }
 
+    /** Returns the class files, once a {@link #check} has passed them. */
+    CompletableFuture<Originals> passedCode() {
+        return passedCode;
+    }
+
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
         ProgramSource source = source();
+        var _ = source.passedCode().thenAccept(passedCode::complete);
         CheckedProgram checked;
         try {
             checked = Verifier.check(source, settings.isEmpty() ? hashed() : overlay());

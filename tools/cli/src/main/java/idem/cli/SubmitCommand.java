@@ -42,11 +42,13 @@ final class SubmitCommand extends Subcommand {
                     "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
         }
         RunOptions booking = options.booking();
-        // The check takes a second or more, and so does finding the leader of a large cluster.
+        // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
         try (var check = new Background<>("check", () -> Candidate.of(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
-                var _ = new Background<>("find-leader", client::status)) {
+                var _ = new Background<>("send-ahead", () -> { client.sendAhead(program.passedCode()); return true; })) {
             return submit(check.join(), booking, client);
+        } finally {
+            program.passedCode().cancel(false);
         }
     }
 

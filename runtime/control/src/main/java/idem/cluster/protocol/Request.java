@@ -112,6 +112,12 @@ public sealed interface Request {
     /** Has a node keep copies of what a program has logged on another. */
     record KeepLog(String identity, List<LogPage.Dated> messages) implements ForMachine {}
 
+    /** Has the leader begin its check of a program's code, while the client is still wiring it. */
+    record BeginCheck(byte[] originals) implements ForMachine {
+        /** More would hold up the client's other requests. */
+        public static final int MOST_BYTES = 4 << 20;
+    }
+
     /** Asks a node what its disk holds. */
     record Inventory() implements ForMachine {}
 

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import java.util.function.Supplier;
 import idem.engine.wire.Deflation;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
@@ -30,12 +31,18 @@ public final class SecondCheck {
 
     /** Says why a plan must not run, if so. It blocks for about as long as the client's check of the code did. */
     public static Optional<String> objectionTo(byte[] encodedPlan, byte[] originals) {
+        return objectionTo(() -> encodedPlan, originals);
+    }
+
+    /** Does the same, and asks for the plan only once all else is done, so that the wiring may still be making it. */
+    public static Optional<String> objectionTo(Supplier<byte[]> encodedPlan, byte[] originals) {
         try {
             CheckedClasses code = Verifier.checkCode(ORIGINALS.decode(Deflation.inflate(originals)));
-            Plan plan = Plan.decode(encodedPlan);
+            Map<String, byte[]> runnable = Submission.runnableClasses(code.suspendable(), code.loader());
+            Plan plan = Plan.decode(encodedPlan.get());
             return difference(code.classes(), plan.checked())
                     .or(() ->
-                            difference(Submission.runnableClasses(code.suspendable(), code.loader()), plan.runnable()))
+                            difference(runnable, plan.runnable()))
                     .map(name -> "its class " + name + " is not what the check makes of the program")
                     .or(() -> sharedResult(plan));
         } catch (RefusedException refused) {
@@ -46,7 +53,7 @@ public final class SecondCheck {
         }
     }
 
-    static byte[] encode(Originals originals) {
+    public static byte[] encode(Originals originals) {
         return Deflation.deflate(ORIGINALS.encode(originals));
     }
 

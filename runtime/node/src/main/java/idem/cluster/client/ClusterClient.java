@@ -1,5 +1,8 @@
 package idem.cluster.client;
 
+import java.util.concurrent.CompletableFuture;
+import idem.verifier.Originals;
+import idem.engine.plan.SecondCheck;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -122,6 +125,15 @@ public final class ClusterClient implements AutoCloseable {
 
     public ClusterStatus status() {
         return line.status();
+    }
+
+    /** Finds the leader, and has it begin to check a program's code as soon as that is known. It only saves time. */
+    public void sendAhead(CompletableFuture<Originals> code) {
+        status();
+        byte[] originals = SecondCheck.encode(code.join());
+        if (originals.length <= Request.BeginCheck.MOST_BYTES) {
+            line.tell(new Request.BeginCheck(originals));
+        }
     }
 
     /** Waits until at least {@code count} nodes are live. */

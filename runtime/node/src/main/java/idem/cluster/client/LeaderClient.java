@@ -143,7 +143,7 @@ final class LeaderClient {
     }
 
     /** Sends a request once to the last leader that was known, and waits a moment for it to arrive. */
-    void tell(Request.ForLeader request) {
+    void tell(Request request) {
         Leader target = leader;
         if (target != null) {
             calls.send(target.address(), request, Timeouts.ANSWER)

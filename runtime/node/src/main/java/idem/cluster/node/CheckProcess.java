@@ -1,5 +1,10 @@
 package idem.cluster.node;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Arrays;
+import idem.cluster.time.Tasks;
+import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.engine.plan.SecondCheck;
@@ -16,7 +21,7 @@ import java.util.Optional;
  * take them from the control group and other runs.
  *
  * <pre>
- * standard input:  length:4 | plan | length:4 | originals
+ * standard input:  length:4 | originals | length:4 | plan
  * standard output: the objection, if the exit code says that there is one
  * </pre>
  */
@@ -30,16 +35,27 @@ final class CheckProcess {
     /** Looks are counted instead of time, since a pause of the whole machine stops both processes. */
     private static final int MOST_IDLE_LOOKS = 10;
 
-    private CheckProcess() {}
+    private final Process process;
+    private final byte[] originals;
+    private final CompletableFuture<?> originalsSent;
+
+    /** Has a new process begin with the code, which is nearly all of its work. It does not block. */
+    CheckProcess(Process process, byte[] originals) {
+        this.process = process;
+        this.originals = originals;
+        originalsSent = Tasks.call(() -> send(process, originals), Thread::startVirtualThread);
+    }
 
     public static void main(String[] arguments) throws IOException {
         var _ = ProcessHandle.current()
                 .parent()
                 .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
         var in = new DataInputStream(System.in);
-        byte[] plan = in.readNBytes(in.readInt());
         byte[] originals = in.readNBytes(in.readInt());
-        Optional<String> objection = SecondCheck.objectionTo(plan, originals);
+        CompletableFuture<byte[]> plan = Tasks.call(() -> in.readNBytes(in.readInt()), Thread.ofPlatform().daemon()::start);
+        Optional<String> objection = SecondCheck.objectionTo(plan::join, originals);
+        // The node would take a broken pipe for a process that was killed.
+        plan.join();
         System.out.write(objection.orElse("").getBytes(UTF_8));
         System.out.flush();
         System.exit(objection.isPresent() ? OBJECTS : 0);
@@ -59,7 +75,7 @@ final class CheckProcess {
     static Optional<String> objectionTo(byte[] plan, byte[] originals, Starter starter) throws InterruptedException {
         for (int tries = 1; ; tries++) {
             try {
-                return ask(starter.start(), List.of(plan, originals));
+                return new CheckProcess(starter.start(), originals).finish(plan);
             } catch (IOException e) {
                 if (tries == MOST_TRIES) {
                     return Optional.of("the leader could not run a process for it (" + e.getMessage()
@@ -87,24 +103,39 @@ final class CheckProcess {
                 .start();
     }
 
-    private static Optional<String> ask(Process process, List<byte[]> blobs) throws IOException, InterruptedException {
+    boolean isOf(byte[] code) {
+        return Arrays.equals(originals, code);
+    }
+
+    void abandon() {
+        process.destroyForcibly();
+    }
+
+    /** Says why a plan must not run, if so, and ends the process. It blocks. */
+    Optional<String> finish(byte[] plan) throws IOException, InterruptedException {
         try {
             Thread.startVirtualThread(() -> endIfIdle(process));
-            try (var out = new DataOutputStream(process.getOutputStream())) {
-                for (byte[] blob : blobs) {
-                    out.writeInt(blob.length);
-                    out.write(blob);
-                }
-            }
+            originalsSent.get();
+            send(process, plan).close();
             String objection = new String(process.getInputStream().readAllBytes(), UTF_8);
             return switch (process.waitFor()) {
                 case 0 -> Optional.empty();
                 case OBJECTS -> Optional.of(objection);
                 default -> throw new IOException("it ended with exit code " + process.exitValue());
             };
+        } catch (ExecutionException e) {
+            throw new IOException("it did not read the code", e);
         } finally {
-            process.destroyForcibly();
+            abandon();
         }
+    }
+
+    private static OutputStream send(Process process, byte[] blob) throws IOException {
+        var out = new DataOutputStream(process.getOutputStream());
+        out.writeInt(blob.length);
+        out.write(blob);
+        out.flush();
+        return out;
     }
 
     /** A check waits for nothing, so one that uses no CPU at all has been stopped, and would hold up every later one. */

@@ -60,6 +60,7 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final CheckQueue checks;
     private final NodeLogs logs;
 
     private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
@@ -150,6 +151,7 @@ public final class Node implements AutoCloseable {
                 member::caughtUp,
                 workers.suspects(),
                 System::nanoTime);
+        checks = new CheckQueue(settings.ownsProcess());
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -185,6 +187,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         warmUp.close();
+        checks.close();
         watchdog.close();
         transport.close();
         member.close();
@@ -260,7 +263,6 @@ public final class Node implements AutoCloseable {
         private final VoterDisk seats;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
-        private final Object checking = new Object();
 
         RealMachine(VoterDisk seats) throws IOException {
             index = data.openIndex();
@@ -325,17 +327,12 @@ public final class Node implements AutoCloseable {
             return data.openBlobs(System::nanoTime);
         }
 
-        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
-                        synchronized (checking) {
-                            warmUp.close();
-                            return settings.ownsProcess()
-                                    ? CheckProcess.objectionTo(plan, originals)
-                                    : SecondCheck.objectionTo(plan, originals);
-                        }
+warmUp.close();
+return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
         }
@@ -357,6 +354,11 @@ public final class Node implements AutoCloseable {
                         logs.keep(copies);
                         return new Reply.Done();
                     });
+                case Request.BeginCheck code -> transport.loop().offload(() -> {
+                    warmUp.close();
+checks.begin(code.originals());
+                    return new Reply.Done();
+                });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
                 case Request.ReadBack asked ->
                     transport

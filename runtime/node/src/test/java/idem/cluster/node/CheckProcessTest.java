@@ -71,6 +71,21 @@ class CheckProcessTest {
                 .endsWith("is not what the check makes of the program");
     }
 
+    @Test
+    void codeThatWasSentAheadVouchesOnlyForItself() throws IOException, InterruptedException {
+        byte[] other = submission(Nothing.class).originals();
+        try (var checks = new CheckQueue(true)) {
+            checks.begin(sound.originals());
+            assertThat(checks.objectionTo(sound.plan(), sound.originals())).isEmpty();
+            checks.begin(sound.originals());
+            assertThat(checks.objectionTo(sound.plan(), other)).isPresent();
+            checks.begin(other);
+            assertThat(checks.objectionTo(sound.plan(), other)).isPresent();
+            checks.begin(new byte[] {1, 2, 3});
+            assertThat(checks.objectionTo(sound.plan(), sound.originals())).isEmpty();
+        }
+    }
+
     private static Submission submission(Class<? extends Program> program) {
         return Submission.inShards(Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY), 2);
     }
