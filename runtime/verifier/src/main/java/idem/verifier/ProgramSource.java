@@ -1,6 +1,5 @@
 package idem.verifier;
 
-import java.util.concurrent.CompletableFuture;
 import idem.api.Program;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.Originals;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -1,7 +1,5 @@
 package idem.cli;
 
-import java.util.concurrent.CompletableFuture;
-import idem.verifier.Originals;
 import idem.api.Input;
 import idem.cli.manifest.HashedInput;
 import idem.cli.report.RefusalReport;
@@ -11,6 +9,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import idem.workloads.Generator;
 import idem.workloads.Size;
 import java.io.PrintWriter;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

@@ -45,7 +45,10 @@ final class SubmitCommand extends Subcommand {
         // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
         try (var check = new Background<>("check", () -> Candidate.of(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
-                var _ = new Background<>("send-ahead", () -> { client.sendAhead(program.passedCode()); return true; })) {
+                var _ = new Background<>("send-ahead", () -> {
+                    client.sendAhead(program.passedCode());
+                    return true;
+                })) {
             return submit(check.join(), booking, client);
         } finally {
             program.passedCode().cancel(false);

@@ -109,7 +109,7 @@ class ModuleRulesTest {
                         "Workers",
                         "MemoryGuard",
                         "LogBuffer",
-                        "CheckProcess",
+                        "CheckProcess", "CheckQueue",
                         "Watchdog");
     }
 

@@ -1,6 +1,5 @@
 package idem.engine.plan;
 
-import java.util.function.Supplier;
 import idem.engine.wire.Deflation;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,8 +41,7 @@ public final class SecondCheck {
             Map<String, byte[]> runnable = Submission.runnableClasses(code.suspendable(), code.loader());
             Plan plan = Plan.decode(encodedPlan.get());
             return difference(code.classes(), plan.checked())
-                    .or(() ->
-                            difference(runnable, plan.runnable()))
+                    .or(() -> difference(runnable, plan.runnable()))
                     .map(name -> "its class " + name + " is not what the check makes of the program")
                     .or(() -> sharedResult(plan));
         } catch (RefusedException refused) {

@@ -1,13 +1,14 @@
 package idem.engine.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import idem.engine.partition.Graphs;
 import idem.engine.partition.Partition;
 import idem.engine.ports.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class DedicationTest {
     private static final int NODES = 96;
@@ -15,7 +16,8 @@ class DedicationTest {
     private final List<int[]> graph = Graphs.scatterAndMerge(600, 39_000, 100);
     private final Partition partition = Partition.of(graph, 6 * NODES, NODES);
     private final int[] hubs = partition.line().dedicated();
-    private final List<Member> members = IntStream.range(0, NODES).mapToObj(node -> member(node, false)).toList();
+    private final List<Member> members =
+            IntStream.range(0, NODES).mapToObj(node -> member(node, false)).toList();
     private final Rebalancer rebalancer = new Rebalancer(partition.line(), partition.shards(), members, 0);
     private final int[] owners = new int[partition.shards()];
 
@@ -36,27 +38,37 @@ class DedicationTest {
     @Test
     void theyStayAloneWhenOtherNodesAreLost() {
         List<Integer> dedicated = Dedication.nodesOf(partition.line(), owners, members);
-        List<Member> left = members.stream().filter(member -> member.node() % 3 > 0 || dedicated.contains(member.node())).toList();
+        List<Member> left = members.stream()
+                .filter(member -> member.node() % 3 > 0 || dedicated.contains(member.node()))
+                .toList();
 
-        assertThat(apply(rebalancer.house(owners, left, Map.of())).values()).isNotEmpty().doesNotContainAnyElementsOf(dedicated);
+        assertThat(apply(rebalancer.house(owners, left, Map.of())).values())
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(dedicated);
     }
 
     @Test
     void aHubLeavesADrainingNodeAndItsNextOneIsDedicated() {
         int drained = owners[hubs[0]];
-        List<Member> draining = members.stream().map(member -> member(member.node(), member.node() == drained)).toList();
+        List<Member> draining = members.stream()
+                .map(member -> member(member.node(), member.node() == drained))
+                .toList();
         var _ = rebalancer.improve(owners.clone(), draining, 0);
         apply(rebalancer.improve(owners.clone(), draining, 60_000_000_000L));
 
         assertThat(shardsOn(drained)).isEmpty();
-        assertThat(Dedication.nodesOf(partition.line(), owners, draining)).hasSize(2).doesNotHaveDuplicates().doesNotContain(drained);
+        assertThat(Dedication.nodesOf(partition.line(), owners, draining))
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .doesNotContain(drained);
     }
 
     @Test
     void aClusterThatHasShrunkUsesEveryNode() {
         apply(rebalancer.deal(members.subList(0, 8)));
 
-        assertThat(IntStream.range(0, 8)).allSatisfy(node -> assertThat(shardsOn(node)).hasSizeGreaterThan(1));
+        assertThat(IntStream.range(0, 8))
+                .allSatisfy(node -> assertThat(shardsOn(node)).hasSizeGreaterThan(1));
     }
 
     @Test
@@ -65,7 +77,9 @@ class DedicationTest {
         lending.spare(List.of(1));
         IntStream.range(0, 3).forEach(node -> lending.hear(node, node == 0 ? 9_000_000_000L : 0, 0, List.of()));
 
-        assertThat(lending.plan(members, 0).get(0)).extracting(Lending.Share::borrower).containsExactly(2);
+        assertThat(lending.plan(members, 0).get(0))
+                .extracting(Lending.Share::borrower)
+                .containsExactly(2);
     }
 
     private Map<Integer, Integer> apply(Map<Integer, Integer> moves) {
@@ -74,7 +88,9 @@ class DedicationTest {
     }
 
     private int[] shardsOn(int node) {
-        return IntStream.range(0, owners.length).filter(shard -> owners[shard] == node).toArray();
+        return IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == node)
+                .toArray();
     }
 
     private static Member member(int node, boolean draining) {

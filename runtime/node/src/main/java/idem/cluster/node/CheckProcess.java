@@ -1,20 +1,19 @@
 package idem.cluster.node;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
-import idem.cluster.time.Tasks;
-import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.cluster.time.Tasks;
 import idem.engine.plan.SecondCheck;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Does the {@link SecondCheck} in a process of its own. Even a small program's can take hundreds of megabytes, and must not
@@ -52,7 +51,8 @@ final class CheckProcess {
                 .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
         var in = new DataInputStream(System.in);
         byte[] originals = in.readNBytes(in.readInt());
-        CompletableFuture<byte[]> plan = Tasks.call(() -> in.readNBytes(in.readInt()), Thread.ofPlatform().daemon()::start);
+        CompletableFuture<byte[]> plan = Tasks.call(
+                () -> in.readNBytes(in.readInt()), Thread.ofPlatform().daemon()::start);
         Optional<String> objection = SecondCheck.objectionTo(plan::join, originals);
         // The node would take a broken pipe for a process that was killed.
         plan.join();

@@ -2,13 +2,13 @@ package idem.cluster.node;
 
 import idem.engine.plan.SecondCheck;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does a leader's {@link SecondCheck}s one at a time, since each may need much memory. While it has none to do, it begins that of
@@ -36,7 +36,8 @@ final class CheckQueue implements AutoCloseable {
                     abandon(earlier);
                     var next = new CheckProcess(CheckProcess.start(), originals);
                     begun.set(next);
-                    CompletableFuture.delayedExecutor(PLAN_AWAITED_S, TimeUnit.SECONDS).execute(() -> abandon(next));
+                    CompletableFuture.delayedExecutor(PLAN_AWAITED_S, TimeUnit.SECONDS)
+                            .execute(() -> abandon(next));
                 }
             } finally {
                 checking.unlock();

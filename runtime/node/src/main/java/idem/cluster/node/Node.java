@@ -28,7 +28,6 @@ import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -331,8 +330,8 @@ public final class Node implements AutoCloseable {
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
-warmUp.close();
-return checks.objectionTo(plan, originals);
+                        warmUp.close();
+                        return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
         }
@@ -354,11 +353,12 @@ return checks.objectionTo(plan, originals);
                         logs.keep(copies);
                         return new Reply.Done();
                     });
-                case Request.BeginCheck code -> transport.loop().offload(() -> {
-                    warmUp.close();
-checks.begin(code.originals());
-                    return new Reply.Done();
-                });
+                case Request.BeginCheck code ->
+                    transport.loop().offload(() -> {
+                        warmUp.close();
+                        checks.begin(code.originals());
+                        return new Reply.Done();
+                    });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
                 case Request.ReadBack asked ->
                     transport

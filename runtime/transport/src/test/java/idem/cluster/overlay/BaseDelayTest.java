@@ -1,6 +1,7 @@
 package idem.cluster.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class BaseDelayTest {

@@ -1,13 +1,14 @@
 package idem.cluster.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import idem.engine.ports.Transit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 class HopTimerTest {
     private static final Duration DELAY = Duration.ofMillis(300);

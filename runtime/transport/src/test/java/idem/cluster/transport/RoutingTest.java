@@ -1,6 +1,5 @@
 package idem.cluster.transport;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.transport.Ends.End;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
