@@ -109,7 +109,8 @@ class ModuleRulesTest {
                         "Workers",
                         "MemoryGuard",
                         "LogBuffer",
-                        "CheckProcess", "CheckQueue",
+                        "CheckProcess",
+                        "CheckQueue",
                         "Watchdog");
     }
 
