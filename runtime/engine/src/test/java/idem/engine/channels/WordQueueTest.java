@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
+import idem.engine.blocks.BlockPool;
 import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
@@ -26,8 +27,8 @@ class WordQueueTest {
 
     private static final class Queue extends WordQueue {
         @Override
-        Buffers buffers() {
-            return Buffers.ofThisThread();
+        BlockPool buffers() {
+            return BlockPool.ofThisThread();
         }
 
         @Override
@@ -111,7 +112,7 @@ class WordQueueTest {
                 expected += putEntries(words, random);
             }
             var out = new ByteSink();
-            EntryCodec.pack(words.array(), words.size(), out);
+            EntryCodec.pack(words.array(), 0, words.size(), out);
             queue.append(new Piece(new SharedBytes(out.toArray(), 0, out.size(), readers), words.size(), 0));
 
             assertThat(queue.countRequests()).isEqualTo(expected);
@@ -154,12 +155,12 @@ class WordQueueTest {
     }
 
     private void appendWords(int[] run) {
-        queue.append(Buffers.ofThisThread().exchange(run.clone(), 0, run.length, run.length), run.length, run[1]);
+        queue.append(BlockPool.ofThisThread().exchange(run.clone(), 0, run.length, run.length), run.length, run[1]);
     }
 
     private Piece packed(int[] run) {
         var out = new ByteSink();
-        EntryCodec.pack(run, run.length, out);
+        EntryCodec.pack(run, 0, run.length, out);
         return new Piece(new SharedBytes(out.toArray(), 0, out.size(), readers), run.length, run[1]);
     }
 
