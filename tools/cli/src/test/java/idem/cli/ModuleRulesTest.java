@@ -112,6 +112,7 @@ class ModuleRulesTest {
                         "MemoryGuard",
                         "LogBuffer",
                         "CheckProcess",
+                        "CheckQueue",
                         "Watchdog");
     }
 

@@ -12,6 +12,7 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
 import idem.engine.ports.Threads;
+import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -165,6 +166,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     public void receive(int fromNode, byte[] packet) {
+        receive(fromNode, packet, Transit.NONE);
+    }
+
+    /** Takes a packet whose way the network has timed. */
+    public void receive(int fromNode, byte[] packet, Transit transit) {
         unreachablePeers.heard(fromNode);
         if (fromNode != node) {
             contention.packetCame();
@@ -176,7 +182,7 @@ public final class RunHost implements AutoCloseable {
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
-            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet);
+            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet, transit);
         }
     }
 
@@ -356,7 +362,10 @@ public final class RunHost implements AutoCloseable {
                 lifecycle.spend(Math.max(epoch, ownership.epoch()));
             }
         } else if (view.standing().isAfter(ownership.standing())) {
-            adoptOrGiveUp(() -> adopter.adopt(view));
+            adoptOrGiveUp(() -> {
+                network.dedicate(view.dedicated());
+                adopter.adopt(view);
+            });
         } else {
             // A new coordinator begins by telling every host what it probably knows.
             reporter.doubt();
