@@ -59,7 +59,7 @@ final class NeighboursCommand implements Callable<Integer> {
             boolean right = true;
             for (long run : runs) {
                 Map<String, byte[]> results = new TreeMap<>();
-                client.results(run).forEach(saved -> results.put(saved.name(), client.fetch(saved.blob())));
+                client.results(run).forEach(saved -> results.put(saved.name(), client.fetch(saved)));
                 Optional<String> difference = answer.difference(results);
                 Printout.line("run %d: %s", run, difference.orElse("every byte is right"));
                 right &= difference.isEmpty();

@@ -73,8 +73,8 @@ class ExamplesTest {
         ANSWERS.keySet().forEach(job -> runs.put(job, client.submit(job.name(), job.check(), new byte[0], Map.of())));
         ANSWERS.forEach((job, answer) -> {
             Map<String, byte[]> results = new TreeMap<>();
-            RunStatus status = client.await(
-                    runs.get(job), saved -> results.put(saved.name(), client.fetch(saved.blob())), _ -> {});
+            RunStatus status =
+                    client.await(runs.get(job), saved -> results.put(saved.name(), client.fetch(saved)), _ -> {});
             assertThat(status.phase()).as(job.name() + ": " + status.error()).isEqualTo(Phase.FINISHED);
             assertThat(answer.difference(results)).as(job.name()).isEmpty();
             assertThat(client.outcome(status).receipt()).as(job.name()).isEqualTo(answer.receipt());

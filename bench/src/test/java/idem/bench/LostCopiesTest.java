@@ -122,7 +122,6 @@ class LostCopiesTest {
     }
 
     private Map<String, byte[]> readAll() {
-        return client.results(run).stream()
-                .collect(Collectors.toMap(SavedResult::name, saved -> client.fetch(saved.blob())));
+        return client.results(run).stream().collect(Collectors.toMap(SavedResult::name, saved -> client.fetch(saved)));
     }
 }

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /** A client that reads back everything that a run has saved, and records what it gets. */
 record Reader(ClusterClient client, long run, History history) {
     static Event.Named named(SavedResult result) {
-        return new Event.Named(result.name(), result.blob().sha256());
+        return new Event.Named(result.name(), result.sha256());
     }
 
     /** Returns the results that it could read before the first that it couldn't. */
@@ -24,7 +24,7 @@ record Reader(ClusterClient client, long run, History history) {
         Map<String, byte[]> read = new TreeMap<>();
         try {
             for (SavedResult result : list()) {
-                byte[] bytes = client.fetch(result.blob());
+                byte[] bytes = client.fetch(result);
                 history.add(new Event.Read(new Event.Named(result.name(), Sha256.of(bytes))));
                 read.put(result.name(), bytes);
             }

@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
  * table.add("north").add(12.5).endRow();
  * results.publish("totals.parquet", table.finish());
  * }
+ *
+ * <p>A table that may outgrow the heap is begun with {@link #to}, and ended with {@link #publish}.
  *
  * <p>Each {@code add} fills the row's next column. A value that its column can't hold throws {@link
  * IllegalArgumentException}, and is not added. Only a column of floats rounds.
@@ -35,6 +38,7 @@ public final class TableWriter {
     private final Field[] fields;
     private final Encoder encoder;
     private final Values[] batch;
+    private final Optional<Publisher> results;
     private final List<byte[]> ready = new ArrayList<>();
     private long readyBytes;
     private int capacity;
@@ -54,7 +58,8 @@ public final class TableWriter {
         byte[] end();
     }
 
-    private TableWriter(String name, List<Field> fields, Encoder encoder) {
+    private TableWriter(String name, List<Field> fields, Encoder encoder, Optional<Publisher> results) {
+        this.results = results;
         this.name = name;
         this.fields = fields.toArray(Field[]::new);
         this.encoder = encoder;
@@ -70,13 +75,26 @@ public final class TableWriter {
      * @param name ends in {@code .parquet}, {@code .csv} or {@code .csv.gz}, which chooses the format
      */
     public static TableWriter of(String name, Column... columns) {
+        return start(name, columns, Optional.empty());
+    }
+
+    /**
+     * Starts a table that is {@linkplain Publisher#append appended} to a result as its rows come.
+     *
+     * @param name the result's, whose ending chooses the format as for {@link #of}
+     */
+    public static TableWriter to(Publisher results, String name, Column... columns) {
+        return start(name, columns, Optional.of(results));
+    }
+
+    private static TableWriter start(String name, Column[] columns, Optional<Publisher> results) {
         List<Field> fields = Stream.of(columns).map(column -> column.field).toList();
         if (fields.isEmpty() || fields.stream().map(Field::name).distinct().count() < fields.size()) {
             throw new IllegalArgumentException(name + " needs at least one column, and no two with one name");
         } else if (Parquet.isItsName(name)) {
-            return new TableWriter(name, fields, new ParquetEncoder(fields));
+            return new TableWriter(name, fields, new ParquetEncoder(fields), results);
         } else if (FileNames.endsIn(name, ".csv") || FileNames.endsIn(name, ".csv.gz")) {
-            return new TableWriter(name, fields, new CsvEncoder(fields, FileNames.endsIn(name, ".gz")));
+            return new TableWriter(name, fields, new CsvEncoder(fields, FileNames.endsIn(name, ".gz")), results);
         }
         throw new IllegalArgumentException(name + " names no format; end it in .parquet, .csv or .csv.gz");
     }
@@ -177,6 +195,7 @@ public final class TableWriter {
         rows++;
         if (rows == encoder.rowsInABatch() || textChars + (long) rows * fields.length * Long.BYTES >= MAX_BATCH_BYTES) {
             flush();
+            results.ifPresent(publisher -> publisher.append(name, take()));
         } else if (rows == capacity) {
             resize(Math.min(4 * capacity, encoder.rowsInABatch()));
         }
@@ -210,6 +229,14 @@ public final class TableWriter {
         finished = true;
         resize(0);
         return take();
+    }
+
+    /** Finishes a table that was begun with {@link #to}, and publishes it. */
+    public void publish() {
+        if (results.isEmpty()) {
+            throw new IllegalStateException(name + " has no publisher; begin it with TableWriter.to, or call finish()");
+        }
+        results.get().publish(name, finish());
     }
 
     private Field nextField() {

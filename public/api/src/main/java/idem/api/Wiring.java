@@ -41,7 +41,8 @@ public interface Wiring {
     /**
      * Returns the right to publish some results, to be handed to one object.
      *
-     * @param patterns file names, each with at most one {@code *}, that overlap with no other publisher's
+     * @param patterns names of results, that overlap with no other publisher's. The name of the file, and of each folder, may
+     *     have one {@code *}, which stands for any characters but a slash.
      */
     Publisher publisher(String... patterns);
 }

@@ -29,9 +29,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -58,6 +60,9 @@ final class ActiveObject extends WiredActivity {
 
     /** Encoding a collection can run the program's code, which may call any object but those that it is meant for. */
     private final List<ActiveObject> encodingFor = new ArrayList<>(0);
+
+    /** The results that it has appended to, and has yet to publish. */
+    private final NavigableSet<String> unpublished = new TreeSet<>();
 
     private @Nullable Object state;
     private @Nullable Object @Nullable [] statics;
@@ -295,10 +300,21 @@ final class ActiveObject extends WiredActivity {
     @Override
     public void publish(String name, byte[] content) {
         Words result = Encoder.result(name, content);
-        if (!run.publish(name, content)) {
+        if (!run.write(name, content, true)) {
             throw Misuse.alreadyPublished(name);
         }
+        unpublished.remove(name);
         chronicle.published(result);
+    }
+
+    @Override
+    public void append(String name, byte[] piece) {
+        Words words = Encoder.result(name, piece);
+        if (!run.write(name, piece, false)) {
+            throw Misuse.alreadyPublished(name);
+        }
+        unpublished.add(name);
+        chronicle.appended(words);
     }
 
     @Override
@@ -428,7 +444,9 @@ final class ActiveObject extends WiredActivity {
             return Optional.empty();
         }
         if (sleep == null) {
-            return mailbox.describeWait().map(awaited -> new Wait(address.id(), name(), awaited, ""));
+            return mailbox.describeWait()
+                    .or(() -> unpublished.stream().findFirst().map(Wait::unpublished))
+                    .map(awaited -> new Wait(address.id(), name(), awaited, ""));
         }
         Throwable frames = new Throwable();
         frames.setStackTrace(sleep.thread().getStackTrace());

@@ -30,6 +30,7 @@ final class Chronicle {
     private static final long REPLIED = -2;
     private static final long PUBLISHED = -3;
     private static final long CREATED = -4;
+    private static final long APPENDED = -5;
 
     private final long id;
     private final @Nullable Consumer<Served> tracer;
@@ -75,6 +76,10 @@ final class Chronicle {
 
     void published(Words nameAndContent) {
         add(PUBLISHED, nameAndContent);
+    }
+
+    void appended(Words nameAndPiece) {
+        add(APPENDED, nameAndPiece);
     }
 
     long served() {

@@ -3,6 +3,7 @@ package idem.reference;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +19,12 @@ public final class Reference {
     @FunctionalInterface
     public interface ResultSink {
         void accept(String name, byte[] content) throws IOException;
+    }
+
+    /** Takes what is appended to results, as {@link ResultSink} takes them whole. Publishing one gives its last piece. */
+    @FunctionalInterface
+    public interface PieceSink {
+        void accept(String name, byte[] piece, boolean isLast) throws IOException;
     }
 
     /**
@@ -50,10 +57,26 @@ public final class Reference {
      *
      * @throws RunAbortedException if the machine failed, as by running out of memory, or a result could not be kept
      */
-    public Outcome run(ResultSink results) {
+    public Outcome runInPieces(PieceSink results) {
         var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
         return run.toEnd();
+    }
+
+    /** Does the same, and joins each result's pieces in the heap. */
+    public Outcome run(ResultSink results) {
+        Map<String, ByteArrayOutputStream> unpublished = new HashMap<>();
+        return runInPieces((name, piece, isLast) -> {
+            if (!isLast || unpublished.containsKey(name)) {
+                unpublished
+                        .computeIfAbsent(name, _ -> new ByteArrayOutputStream())
+                        .writeBytes(piece);
+            }
+            if (isLast) {
+                ByteArrayOutputStream joined = unpublished.remove(name);
+                results.accept(name, joined == null ? piece : joined.toByteArray());
+            }
+        });
     }
 
     /** Counts the requests that have been served so far. Any thread may ask. */

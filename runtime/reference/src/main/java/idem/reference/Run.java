@@ -1,7 +1,7 @@
 package idem.reference;
 
 import idem.api.spi.NamedFuture;
-import idem.reference.Reference.ResultSink;
+import idem.reference.Reference.PieceSink;
 import idem.reference.Reference.Served;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
@@ -47,7 +47,7 @@ final class Run {
     final Set<ActiveObject> troubledChildren = ConcurrentHashMap.newKeySet();
 
     private final CheckedProgram program;
-    private final ResultSink results;
+    private final PieceSink results;
     private final OptionalLong perturbation;
     private final Map<Long, Consumer<Served>> tracers;
     private final List<ActiveObject> wired = new ArrayList<>();
@@ -63,7 +63,7 @@ final class Run {
 
     Run(
             CheckedProgram program,
-            ResultSink results,
+            PieceSink results,
             OptionalLong perturbation,
             Map<Long, Consumer<Served>> tracers,
             @Nullable Relief relief,
@@ -200,13 +200,13 @@ final class Run {
                 : Objects.requireNonNull(wiringPromises.get(future.number()));
     }
 
-    /** Hands a result to the sink, or returns false if there already is one by that name. */
-    boolean publish(String name, byte[] content) {
+    /** Hands a piece of a result to the sink, or returns false if one by that name has been published. */
+    boolean write(String name, byte[] piece, boolean isLast) {
         synchronized (published) {
-            boolean isNew = published.add(name);
+            boolean isNew = isLast ? published.add(name) : !published.contains(name);
             try {
                 if (isNew && !motion.isAborted()) {
-                    results.accept(name, content);
+                    results.accept(name, piece, isLast);
                 }
             } catch (IOException | RuntimeException e) {
                 motion.abort("saving " + name, e);

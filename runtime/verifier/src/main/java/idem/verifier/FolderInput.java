@@ -78,7 +78,12 @@ public final class FolderInput implements Input {
 
     @Override
     public byte[] bytes(String file) {
-        return read(file, Files::readAllBytes);
+        return read(file, path -> {
+            if (Files.size(path) > MAX_FILE_BYTES) {
+                throw new InvalidInputException(file, "is larger than 2 GiB; split it");
+            }
+            return Files.readAllBytes(path);
+        });
     }
 
     /** Reads a file in some other way than {@link #bytes} does, and fails as that would. */
@@ -88,9 +93,6 @@ public final class FolderInput implements Input {
             throw new InvalidInputException(file, "no such file in the input");
         }
         try {
-            if (Files.size(path) > MAX_FILE_BYTES) {
-                throw new InvalidInputException(file, "is larger than 2 GiB; split it");
-            }
             return reading.from(path);
         } catch (IOException e) {
             // Not an InvalidInputException, which a program may catch: the disk's mood must not shape the graph.

@@ -85,7 +85,7 @@ final class RealProcesses {
         }
         List<SavedResult> results = client.results(status.id());
         for (SavedResult result : results) {
-            if (!Arrays.equals(client.fetch(result.blob()), subject.results().get(result.name()))) {
+            if (!Arrays.equals(client.fetch(result), subject.results().get(result.name()))) {
                 return List.of(new Violation(Promise.P1, "the fetched " + result.name() + " is not the reference's"));
             }
         }

@@ -115,7 +115,10 @@ final class DashboardRoutes implements Function<String, Response> {
         return resultsOf(run, client.listing(run.id())).stream()
                 .filter(result -> result.name().equals(name))
                 .findAny()
-                .map(result -> Response.download(client.fetch(result.blob())));
+                .map(result -> Response.download(
+                        result.size(),
+                        client.fetch(result.firstChunk()),
+                        () -> result.laterChunks().stream().map(client::fetch).iterator()));
     }
 
     private static List<SavedResult> resultsOf(RunStatus run, Reply.Watched answer) {

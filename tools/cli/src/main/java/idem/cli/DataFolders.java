@@ -57,6 +57,13 @@ final class DataFolders {
         return findings.runs();
     }
 
+    /** Reads a blob that has just been found intact. */
+    byte[] readFound(BlobRef blob) {
+        return read(blob)
+                .orElseThrow(() -> CommandException.runFailed(
+                        "blob " + blob.sha256() + " has just gone from these folders; try again"));
+    }
+
     /** Returns the first intact copy of a blob that {@link #runs} named. */
     Optional<byte[]> read(BlobRef blob) {
         return blob.holders().stream()

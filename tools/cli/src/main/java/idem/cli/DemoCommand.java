@@ -64,7 +64,7 @@ final class DemoCommand extends Subcommand {
             followUntil(client, run, _ -> saved.size() >= RESULTS_BEFORE_KILL);
             killOwner(cluster, client, run);
             outcome = client.outcome(followUntil(client, run, _ -> false));
-            client.results(run).forEach(result -> results.put(result.name(), client.fetch(result.blob())));
+            client.results(run).forEach(result -> results.put(result.name(), client.fetch(result)));
         }
         say(String.format(Locale.ROOT, "finished after %,d requests; running the reference", outcome.requests()));
         verify(results, outcome);

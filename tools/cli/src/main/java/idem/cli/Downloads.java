@@ -58,7 +58,7 @@ final class Downloads implements AutoCloseable {
                 () -> {
                     try {
                         if (!out.has(result.name())) {
-                            out.write(result.name(), fetch(result.blob()));
+                            ChunkCopier.copy(result, this::fetch, out);
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);

@@ -94,8 +94,12 @@ final class ManifestOption {
         String text = ManifestText.format(manifest.get());
         try {
             if (isPlainFile(destination)) {
-                WholeFiles.replace(destination, text.getBytes(StandardCharsets.UTF_8));
-                WholeFiles.syncFolder(destination.resolveSibling("."));
+                Path folder = destination.resolveSibling(".");
+                try (var draft = DraftFile.in(folder)) {
+                    draft.write(text.getBytes(StandardCharsets.UTF_8));
+                    draft.replace(destination);
+                }
+                DraftFile.syncFolder(folder);
             } else {
                 writeThrough(destination, text);
             }

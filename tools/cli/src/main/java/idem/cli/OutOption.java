@@ -1,19 +1,22 @@
 package idem.cli;
 
 import idem.cluster.transport.Sha256;
-import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +31,19 @@ final class OutOption {
             description = "A folder for the results: new, empty, or with some of those of the same run.")
     private Path folder = Path.of("");
 
-    private final Map<String, BlobRef> saved = new HashMap<>();
+    private final Map<String, SavedResult> saved = new HashMap<>();
     private final Set<String> written = ConcurrentHashMap.newKeySet();
+
+    private final Map<String, DraftFile> unfinished = new HashMap<>();
+
+    /** Writes part of a file. */
+    interface Writing {
+        void into(DraftFile draft) throws IOException;
+    }
 
     /** Lets {@link #prepare} accept a folder that has some of these results already. */
     void mayHold(List<SavedResult> results) {
-        results.forEach(result -> saved.put(result.name(), result.blob()));
+        results.forEach(result -> saved.put(result.name(), result));
     }
 
     /** Says whether the folder has a result by now. */
@@ -43,12 +53,12 @@ final class OutOption {
 
     /** Creates the folder. One with any other file in it is refused, since that could pass for a result of this run. */
     void prepare() {
-        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
-            for (Path file : files.toList()) {
-                String name = String.valueOf(file.getFileName());
-                if (holds(file, saved.get(name))) {
+        try {
+            Files.createDirectories(folder);
+            for (String name : filesUnder(foldersOf(saved.keySet()))) {
+                if (holds(folder.resolve(name), saved.get(name))) {
                     written.add(name);
-                } else if (!WholeFiles.isDraft(name)) {
+                } else if (!DraftFile.isDraft(name)) {
                     throw CommandException.badUsage(folder + " is not empty"
                             + (saved.isEmpty() ? "" : ", and its " + name + " is not a result of this run")
                             + "; remove it, or give --out a new folder");
@@ -60,31 +70,64 @@ final class OutOption {
         }
     }
 
-    /** Writes a result whole or not at all, and over nothing. The name may come from a disk or a node that lies. */
+    /** Writes a result whole or not at all, and over nothing. */
     void write(String name, byte[] content) throws IOException {
-        if (!WiredPublisher.isResultName(name)) {
-            throw new FileSystemException(name, null, "no result can have this name, so the run's record was altered");
-        }
-        Path file = folder.resolve(name);
-        try {
-            WholeFiles.create(file, content);
+        Path file = fileOf(name);
+        try (var draft = DraftFile.in(folder)) {
+            draft.write(content);
+            place(draft, name);
         } catch (IOException e) {
-            throw (IOException) new FileSystemException(file.toString(), null, FileTrouble.reason(e)).initCause(e);
+            throw naming(file, e);
         }
-        written.add(name);
+    }
+
+    /** Does the same for a result that comes in pieces. Calls must not overlap. */
+    void write(String name, byte[] piece, boolean isLast) throws IOException {
+        Path file = fileOf(name);
+        try {
+            DraftFile draft = unfinished.containsKey(name) ? unfinished.get(name) : DraftFile.in(folder);
+            unfinished.put(name, draft);
+            draft.write(piece);
+            if (isLast) {
+                place(draft, name);
+                unfinished.remove(name);
+                draft.close();
+            }
+        } catch (IOException e) {
+            throw naming(file, e);
+        }
+    }
+
+    /** Does the same for a large result, whose draft may have been left by an earlier attempt, and is left for a later one. */
+    void resume(SavedResult result, Writing rest) throws IOException {
+        Path file = fileOf(result.name());
+        try (var draft = DraftFile.resumable(
+                folder, Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
+            rest.into(draft);
+            place(draft, result.name());
+        } catch (IOException e) {
+            throw naming(file, e);
+        }
+    }
+
+    /** Deletes what there is of the results whose last pieces never came. */
+    void dropUnfinished() throws IOException {
+        for (DraftFile draft : unfinished.values()) {
+            draft.close();
+        }
     }
 
     /** Makes the results outlive a power cut, and refuses a folder that another writer has mixed its own into. */
     void finish() throws IOException {
-        WholeFiles.syncFolder(folder);
-        WholeFiles.syncFolder(folder.resolve(".."));
-        try (Stream<Path> files = Files.list(folder)) {
-            Optional<String> foreign = files.map(file -> String.valueOf(file.getFileName()))
-                    .filter(name -> WiredPublisher.isResultName(name) && !written.contains(name))
-                    .findAny();
-            if (foreign.isPresent()) {
-                throw CommandException.runFailed("something else has written " + foreign.get()
-                        + " among the results in " + folder + "; give each run a folder of its own");
+        Set<String> folders = foldersOf(written);
+        for (String inner : folders) {
+            DraftFile.syncFolder(folder.resolve(inner));
+        }
+        DraftFile.syncFolder(folder.resolve(".."));
+        for (String name : filesUnder(folders)) {
+            if (WiredPublisher.isResultName(name) && !written.contains(name)) {
+                throw CommandException.runFailed("something else has written " + name + " among the results in "
+                        + folder + "; give each run a folder of its own");
             }
         }
     }
@@ -97,7 +140,56 @@ final class OutOption {
         return folder;
     }
 
-    private static boolean holds(Path file, @Nullable BlobRef result) throws IOException {
+    /** The name may come from a disk or a node that lies. */
+    private Path fileOf(String name) throws IOException {
+        if (!WiredPublisher.isResultName(name)) {
+            throw new FileSystemException(name, null, "no result can have this name, so the run's record was altered");
+        }
+        return folder.resolve(name);
+    }
+
+    private void place(DraftFile draft, String name) throws IOException {
+        Files.createDirectories(folder.resolve(name.substring(0, name.lastIndexOf('/') + 1)));
+        draft.name(folder.resolve(name));
+        written.add(name);
+    }
+
+    private static IOException naming(Path file, IOException trouble) {
+        return (IOException)
+                new FileSystemException(file.toString(), null, FileTrouble.reason(trouble)).initCause(trouble);
+    }
+
+    /** Lists the folders that some results need, each with its closing slash. The outermost is the empty string. */
+    private static Set<String> foldersOf(Set<String> results) {
+        Set<String> folders = new TreeSet<>(Set.of(""));
+        for (String name : results.stream().filter(WiredPublisher::isResultName).toList()) {
+            for (int slash = name.indexOf('/'); slash >= 0; slash = name.indexOf('/', slash + 1)) {
+                folders.add(name.substring(0, slash + 1));
+            }
+        }
+        return folders;
+    }
+
+    /** Lists all else that is in those of some folders that exist. A link is listed, and not followed. */
+    private List<String> filesUnder(Set<String> folders) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (Queue<String> unread = new ArrayDeque<>(List.of("")); !unread.isEmpty(); ) {
+            String inner = unread.remove();
+            try (Stream<Path> files = Files.list(folder.resolve(inner))) {
+                for (Path file : files.toList()) {
+                    String name = inner + file.getFileName();
+                    if (folders.contains(name + "/") && Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+                        unread.add(name + "/");
+                    } else {
+                        names.add(name);
+                    }
+                }
+            }
+        }
+        return names;
+    }
+
+    private static boolean holds(Path file, @Nullable SavedResult result) throws IOException {
         return result != null
                 && Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
                 && Files.size(file) == result.size()

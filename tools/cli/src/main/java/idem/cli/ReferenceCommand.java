@@ -2,12 +2,10 @@ package idem.cli;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Manifest;
-import idem.cluster.transport.Sha256;
+import idem.cli.manifest.ResultHashes;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +35,7 @@ final class ReferenceCommand extends Subcommand {
             description = "Delay objects at random, which must change nothing.")
     private @Nullable Long perturbation;
 
-    private final Map<String, String> resultHashes = new TreeMap<>();
+    private final ResultHashes hashes = new ResultHashes();
 
     @Override
     public Integer call() throws IOException {
@@ -49,12 +47,13 @@ final class ReferenceCommand extends Subcommand {
             outcome = run(new Reference(candidate.program()).logging(log::addNow));
         } finally {
             log.finish();
+            out.dropUnfinished();
         }
         double seconds = (System.nanoTime() - startNs) / 1e9;
         out.finish();
-        manifest.save(() -> new Manifest(null, candidate.provenance(), resultHashes, Account.of(outcome)));
+        manifest.save(() -> new Manifest(null, candidate.provenance(), hashes.byName(), Account.of(outcome)));
         fast.reportIn(json);
-        return new Summary(program.name(), outcome, resultHashes.size(), 0, seconds)
+        return new Summary(program.name(), outcome, hashes.byName().size(), 0, seconds)
                 .print(stderr(), json, out.folder().toString());
     }
 
@@ -62,9 +61,9 @@ final class ReferenceCommand extends Subcommand {
         manifest.prepare(out, program);
         return ReferenceProgress.run(
                 perturbation == null ? reference : reference.perturbed(perturbation),
-                (name, content) -> {
-                    out.write(name, content);
-                    resultHashes.put(name, Sha256.of(content));
+                (name, piece, isLast) -> {
+                    out.write(name, piece, isLast);
+                    hashes.add(name, piece, isLast);
                 },
                 0,
                 stderr());

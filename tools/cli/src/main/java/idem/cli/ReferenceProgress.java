@@ -12,13 +12,13 @@ final class ReferenceProgress {
     private ReferenceProgress() {}
 
     /** Runs the reference. It should publish {@code expected} results, which is 0 if nobody knows how many. */
-    static Outcome run(Reference reference, Reference.ResultSink sink, int expected, PrintWriter err) {
+    static Outcome run(Reference reference, Reference.PieceSink sink, int expected, PrintWriter err) {
         var published = new AtomicInteger();
         String of = expected == 0 ? "" : " of " + expected;
         try (var _ = new ProgressLine(err, () -> served(reference) + ", results: " + published.get() + of)) {
-            return reference.run((name, content) -> {
-                published.incrementAndGet();
-                sink.accept(name, content);
+            return reference.runInPieces((name, piece, isLast) -> {
+                published.addAndGet(isLast ? 1 : 0);
+                sink.accept(name, piece, isLast);
             });
         }
     }

@@ -141,11 +141,10 @@ final class ResultsCommand extends Subcommand {
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));
         found.disputed().forEach(result -> remarks.put(result.name(), ResultsReport.DISPUTED));
         for (SavedResult result : listing.results()) {
-            Optional<byte[]> content = folders.read(result.blob());
-            if (content.isEmpty()) {
+            if (!result.chunks().stream().allMatch(chunk -> folders.read(chunk).isPresent())) {
                 remarks.put(result.name(), ResultsReport.MISSING);
             } else if (out != null && !out.has(result.name())) {
-                out.write(result.name(), content.get());
+                ChunkCopier.copy(result, folders::readFound, out);
             }
         }
         if (out != null) {

@@ -6,13 +6,13 @@ import idem.cli.manifest.HashedInput;
 import idem.cli.manifest.Hashes;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ProgramMatch;
+import idem.cli.manifest.ResultHashes;
 import idem.cli.manifest.Suspects;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.Table;
 import idem.cluster.ledger.InputHashes;
-import idem.cluster.transport.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
 import idem.verifier.FolderInput;
@@ -28,8 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -111,15 +109,11 @@ final class VerifyCommand extends Subcommand {
     }
 
     private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
-        Map<String, String> published = new TreeMap<>();
-        Outcome outcome = ReferenceProgress.run(
-                new Reference(checked),
-                (name, content) -> published.put(name, Sha256.of(content)),
-                saved.size(),
-                stderr());
+        var published = new ResultHashes();
+        Outcome outcome = ReferenceProgress.run(new Reference(checked), published::add, saved.size(), stderr());
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
         Account repeated = Account.of(outcome);
-        report(Hashes.differences("result", saved, published, "the reference's run"));
+        report(Hashes.differences("result", saved, published.byName(), "the reference's run"));
         List<int[]> senders =
                 checked.objects().stream().map(WiredObject::senders).toList();
         Account account = match.isOtherBuild() ? recorded.wordedLike(repeated) : recorded;
@@ -175,7 +169,8 @@ final class VerifyCommand extends Subcommand {
     /** Returns nothing if another attempt may do better. */
     private Optional<Map<String, String>> tryToPublish(
             Map<String, String> saved, CheckedProgram checked, Duration patience, boolean isLast) {
-        Map<String, String> published = new ConcurrentHashMap<>();
+        var hashes = new ResultHashes();
+        Map<String, String> published = hashes.byName();
         IOException enough = new IOException("no more results are wanted");
         Reference reference = new Reference(checked)
                 .despiteOtherObjects(
@@ -186,9 +181,9 @@ final class VerifyCommand extends Subcommand {
         try {
             var _ = ReferenceProgress.run(
                     reference,
-                    (name, content) -> {
+                    (name, piece, isLastPiece) -> {
                         if (saved.containsKey(name)) {
-                            published.put(name, Sha256.of(content));
+                            hashes.add(name, piece, isLastPiece);
                         }
                         if (published.size() == saved.size()) {
                             throw enough;

@@ -255,7 +255,7 @@ class AroundARecoveryTest {
         }
         List<RunStatus> runs = client.status().runs();
         List<SavedResult> more = new ArrayList<>(client.results(2));
-        more.add(new SavedResult("later", more.getFirst().blob()));
+        more.add(new SavedResult("later", more.getFirst().firstChunk()));
         Address address = FreePorts.onLoopback(1).getFirst();
         Path data = folder.resolve("returned");
         Node.format(config, address, data);

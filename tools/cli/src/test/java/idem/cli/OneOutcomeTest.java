@@ -178,7 +178,7 @@ class OneOutcomeTest {
     private String runOnTheCluster(Class<? extends Program> program) {
         SortedMap<String, byte[]> results = new TreeMap<>();
         long run = client.submit(program.getSimpleName(), check(program), new byte[0], Map.of());
-        RunStatus end = client.await(run, result -> results.put(result.name(), client.fetch(result.blob())), _ -> {});
+        RunStatus end = client.await(run, result -> results.put(result.name(), client.fetch(result)), _ -> {});
         return end.phase() == Phase.FAILED ? FAILS : describe(results, client.outcome(end));
     }
 

@@ -259,7 +259,7 @@ class RecoverCommandTest {
         }
         RunListing run = findings.runs().getFirst().listing();
         List<BlobRef> needed = List.of(
-                run.results().getFirst().blob(),
+                run.results().getFirst().firstChunk(),
                 run.stop().outcome(),
                 run.origin().inputs());
         return IntStream.range(0, 25)

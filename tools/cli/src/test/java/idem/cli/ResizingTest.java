@@ -63,7 +63,7 @@ class ResizingTest {
                     .contains("is drained");
             assertThat(run(client).owners()).isNotEmpty().doesNotContain(first.node(), second.node());
             assertThat(client.results(1))
-                    .allSatisfy(result -> assertThat(result.blob().holders())
+                    .allSatisfy(result -> assertThat(result.firstChunk().holders())
                             .filteredOn(disk -> disk != first.disk() && disk != second.disk())
                             .hasSizeGreaterThan(1));
 

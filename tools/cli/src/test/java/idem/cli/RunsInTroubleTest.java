@@ -89,7 +89,7 @@ class RunsInTroubleTest {
         succeed("submit", "hello");
         try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster));
                 Lookout lookout = new Lookout(client, Duration.ofMillis(50))) {
-            String sha256 = client.results(1).getFirst().blob().sha256();
+            String sha256 = client.results(1).getFirst().sha256();
             Files.delete(cluster.resolve("node-0/data/blobs/copies").resolve(sha256));
             DashboardRoutes routes = new DashboardRoutes(client, lookout, cluster);
             while (!new String(routes.apply("/metrics").body(), StandardCharsets.UTF_8)

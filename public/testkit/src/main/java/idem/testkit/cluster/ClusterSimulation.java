@@ -179,7 +179,8 @@ public final class ClusterSimulation {
 
     private boolean isRepaired() {
         return client.results.stream()
-                .allMatch(result -> world.copiesOf(result.blob().sha256()) >= Math.min(3, world.servers.size()));
+                .flatMap(result -> result.chunks().stream())
+                .allMatch(chunk -> world.copiesOf(chunk.sha256()) >= Math.min(3, world.servers.size()));
     }
 
     private boolean areVotersCurrent() {
@@ -193,7 +194,8 @@ public final class ClusterSimulation {
         if (!names(client.results).equals(names(first.state().results()))) {
             world.breach(Promise.P2).accept("the client was told of other results than were saved");
         }
-        client.results.forEach(result -> fetch("the saved result " + result.name(), result.blob()));
+        client.results.forEach(result ->
+                result.chunks().forEach(chunk -> fetch("the saved result " + result.name(), chunk)));
         judge(first);
     }
 
@@ -249,7 +251,8 @@ public final class ClusterSimulation {
         int quorum = Math.min(3, world.conditions.machines()) / 2 + 1;
         after.results().stream()
                 .skip(before.results().size())
-                .filter(result -> world.timesSynced(result.blob().sha256()) < quorum)
+                .filter(result ->
+                        result.chunks().stream().anyMatch(chunk -> world.timesSynced(chunk.sha256()) < quorum))
                 .forEach(result -> world.breach(Promise.P2)
                         .accept(result.name() + " counts as saved, but has not been synced on a quorum"));
     }
@@ -264,6 +267,7 @@ public final class ClusterSimulation {
             case Entry.Revive _ -> "revivals";
             case Entry.Move _ -> "repairs";
             case Entry.Trim _ -> "trims";
+            case Entry.Advance(long _, RunCommand.Keep _) -> "records of chunks";
             case Entry.Advance(long _, RunCommand.Reassign reassign) ->
                 "reassignments: "
                         + reassign.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');

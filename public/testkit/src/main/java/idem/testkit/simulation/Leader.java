@@ -7,7 +7,6 @@ import idem.engine.ports.TooFewCopiesException;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
-import idem.engine.run.SavedResult;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +74,7 @@ final class Leader {
         List<BlobRef> lacking = command instanceof RunCommand.Save save
                 ? save.results().stream()
                         .filter(cluster.lacksCopies)
-                        .map(SavedResult::blob)
+                        .flatMap(result -> result.chunks().stream())
                         .toList()
                 : List.of();
         if (!lacking.isEmpty()) {

@@ -15,8 +15,7 @@ public record SameAnswer(Subject subject) implements Checker {
         for (SavedResult result :
                 after.results().stream().skip(before.results().size()).toList()) {
             byte[] expected = subject.results().get(result.name());
-            if (expected == null
-                    || !Storage.sha256(expected).equals(result.blob().sha256())) {
+            if (expected == null || !Storage.sha256(expected).equals(result.sha256())) {
                 breach.accept("the saved result " + result.name() + " is not the reference's");
             }
         }

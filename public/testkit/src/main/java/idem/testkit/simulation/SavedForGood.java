@@ -1,9 +1,11 @@
 package idem.testkit.simulation;
 
+import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ record SavedForGood(Storage storage) implements Checker {
             return;
         }
         for (SavedResult result : now.subList(earlier.size(), now.size())) {
-            if (!storage.hasBeenOnQuorum(result.blob())) {
+            if (!result.chunks().stream().allMatch(storage::hasBeenOnQuorum)) {
                 breach.accept(result.name() + " counts as saved, but has not been synced on a quorum");
             }
         }
@@ -28,7 +30,19 @@ record SavedForGood(Storage storage) implements Checker {
     @Override
     public void stopped(RunState last, @Nullable Outcome outcome, Consumer<String> breach) {
         last.results().stream()
-                .filter(result -> storage.read(result.blob()) == null)
+                .filter(result -> !isWhole(result))
                 .forEach(result -> breach.accept("the saved result " + result.name() + " is on no disk"));
+    }
+
+    private boolean isWhole(SavedResult result) {
+        var content = new ByteArrayOutputStream();
+        for (BlobRef chunk : result.chunks()) {
+            byte[] bytes = storage.read(chunk);
+            if (bytes == null) {
+                return false;
+            }
+            content.writeBytes(bytes);
+        }
+        return Storage.sha256(content.toByteArray()).equals(result.sha256());
     }
 }

@@ -114,6 +114,9 @@ public final class Simulation {
         RunState before = seen;
         seen = entry.state;
         checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));
+        if (entry.command instanceof RunCommand.Keep) {
+            cluster.coverage.count("records of chunks");
+        }
         if (entry.command != null && seen.course().epoch() != before.course().epoch()) {
             cluster.coverage.count(describe(entry.command));
             faults.epochEnded();

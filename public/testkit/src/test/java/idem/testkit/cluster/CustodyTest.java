@@ -58,7 +58,7 @@ class CustodyTest {
             RunState run = simulation.world.history.run().orElseThrow();
             return switch (kind) {
                 case "plan" -> run.plan().sha256();
-                case "result" -> run.results().getFirst().blob().sha256();
+                case "result" -> run.results().getFirst().sha256();
                 default -> Objects.requireNonNull(run.outcome()).sha256();
             };
         });

@@ -65,7 +65,7 @@ class DurabilityTest {
 
         assertThat(scene.simulation.client.results)
                 .hasSize(42)
-                .allMatch(result -> scene.world.copiesOf(result.blob().sha256()) > 0);
+                .allMatch(result -> scene.world.copiesOf(result.sha256()) > 0);
     }
 
     @ParameterizedTest
@@ -77,8 +77,7 @@ class DurabilityTest {
         for (int fault = 0; fault < 8; fault++) {
             world.pause(fault % 3 == 0 ? world.leader() : world.dice.pick(world.servers), seconds(5));
             scene.simulation.holdsWithin(world.dice.upTo(seconds(40)), () -> {
-                assertThat(scene.simulation.client.results)
-                        .allMatch(result -> world.copiesOf(result.blob().sha256()) >= 5);
+                assertThat(scene.simulation.client.results).allMatch(result -> world.copiesOf(result.sha256()) >= 5);
                 return false;
             });
         }
@@ -114,7 +113,7 @@ class DurabilityTest {
         SavedResult result = scene.simulation.client.results.getFirst();
         assertThat(status(scene).copies().unreachable(1)).isZero();
 
-        erase(scene.world.servers, result.blob().sha256());
+        erase(scene.world.servers, result.sha256());
         scene.pass(10);
 
         assertThat(status(scene).copies().unreachable(1)).isOne();
@@ -166,8 +165,7 @@ class DurabilityTest {
                 SavedResult result =
                         simulation.world.history.run().orElseThrow().results().get(checked);
                 assertThat(simulation.world.servers)
-                        .filteredOn(
-                                server -> server.disk.hasDurable(result.blob().sha256()))
+                        .filteredOn(server -> server.disk.hasDurable(result.sha256()))
                         .hasSize(5)
                         .allMatch(server -> isConfirmedOn(server.disk, result));
             }
@@ -195,7 +193,7 @@ class DurabilityTest {
         assertThat(status(scene).copies().unreachable(1)).isZero();
         assertThat(scene.world.history.run().orElseThrow().results())
                 .hasSize(20)
-                .noneMatch(result -> result.blob().holders().isEmpty());
+                .noneMatch(result -> result.isMissing());
     }
 
     @Test
@@ -203,7 +201,7 @@ class DurabilityTest {
     void aRunThatTheLedgerHasAsFinishedComputesAgainWhatARestoreTook() {
         var scene = new Scene(Periods.on(2, 5), 5, 1);
         scene.finish();
-        String gone = scene.simulation.client.results.getFirst().blob().sha256();
+        String gone = scene.simulation.client.results.getFirst().sha256();
         erase(scene.world.servers, gone);
         RunListing found = scene.world
                 .history

@@ -56,7 +56,7 @@ public final class OldBugs {
             World world = scene.world;
             Server drained = scene.followers().getFirst();
             List<String> blobs = scene.simulation.client.results.stream()
-                    .map(result -> result.blob().sha256())
+                    .map(result -> result.sha256())
                     .filter(drained.disk::hasDurable)
                     .toList();
             Server robbed = scene.followers().getLast();
@@ -80,7 +80,7 @@ public final class OldBugs {
                     "the copies",
                     10,
                     () -> scene.simulation.client.results.stream()
-                            .map(result -> result.blob().sha256())
+                            .map(result -> result.sha256())
                             .allMatch(blob -> !fullest.disk.hasDurable(blob) || scene.world.copiesOf(blob) == 5));
         });
     }

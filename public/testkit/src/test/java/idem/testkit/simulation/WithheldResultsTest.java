@@ -62,8 +62,7 @@ class WithheldResultsTest {
         script.cluster.lacksCopies = result -> {
             boolean lost = result.name().equals("page-30") && script.state().recoveries() == 1;
             for (Machine machine : script.cluster.machines) {
-                var _ = machine.disk.delete(
-                        copy -> lost && copy.sha256().equals(result.blob().sha256()));
+                var _ = machine.disk.delete(copy -> lost && copy.sha256().equals(result.sha256()));
             }
             return lost;
         };

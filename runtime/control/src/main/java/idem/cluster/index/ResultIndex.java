@@ -45,7 +45,7 @@ public final class ResultIndex implements ResultNames {
     private static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
-    private final Predicate<String> hasCopy;
+    private final Predicate<SavedResult> hasCopy;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
     private final Set<RunListing> labelled = ConcurrentHashMap.newKeySet();
@@ -59,8 +59,8 @@ public final class ResultIndex implements ResultNames {
 
     private static final class Knowledge {
         private final Set<String> results = new HashSet<>();
-        private final Map<String, String> unconfirmedHashes = new HashMap<>();
-        private final Map<String, String> disputedHashes = new HashMap<>();
+        private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
+        private final Map<String, SavedResult> disputedByName = new HashMap<>();
 
         /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
         private final Set<String> outOfTurn = new HashSet<>();
@@ -76,14 +76,13 @@ public final class ResultIndex implements ResultNames {
                 } else if (inTurn) {
                     outOfTurn.remove(result.name());
                 }
-                unconfirmedHashes.remove(result.name());
-                disputedHashes.remove(result.name());
+                unconfirmedByName.remove(result.name());
+                disputedByName.remove(result.name());
             }
 
             listing.unconfirmed().stream()
                     .filter(result -> !results.contains(result.name()))
-                    .forEach(result ->
-                            unconfirmedHashes.put(result.name(), result.blob().sha256()));
+                    .forEach(result -> unconfirmedByName.put(result.name(), result));
             RunListing.Stop stop = listing.stop();
             if (stop != null && stop.isConfirmed()) {
                 resultsAtStop =
@@ -92,12 +91,11 @@ public final class ResultIndex implements ResultNames {
         }
 
         /** Of a name's hashes, one that has a copy here is kept. */
-        synchronized void dispute(List<SavedResult> disputed, Predicate<String> hasCopy) {
+        synchronized void dispute(List<SavedResult> disputed, Predicate<SavedResult> hasCopy) {
             for (SavedResult result : disputed) {
                 results.remove(result.name());
                 outOfTurn.remove(result.name());
-                disputedHashes.merge(
-                        result.name(), result.blob().sha256(), (one, other) -> hasCopy.test(one) ? one : other);
+                disputedByName.merge(result.name(), result, (one, other) -> hasCopy.test(one) ? one : other);
             }
         }
 
@@ -107,19 +105,19 @@ public final class ResultIndex implements ResultNames {
                     .toList();
         }
 
-        synchronized IndexProgress extent(Predicate<String> hasCopy) {
+        synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
             boolean stopped = results.size() >= resultsAtStop;
             return new IndexProgress(
                     number,
                     results.size(),
                     Set.copyOf(outOfTurn),
                     stopped,
-                    stopped ? Set.of() : namesWithCopies(unconfirmedHashes, hasCopy),
-                    namesWithCopies(disputedHashes, hasCopy));
+                    stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
+                    namesWithCopies(disputedByName, hasCopy));
         }
 
-        private static Set<String> namesWithCopies(Map<String, String> hashes, Predicate<String> hasCopy) {
-            return hashes.entrySet().stream()
+        private static Set<String> namesWithCopies(Map<String, SavedResult> byName, Predicate<SavedResult> hasCopy) {
+            return byName.entrySet().stream()
                     .filter(result -> hasCopy.test(result.getValue()))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toSet());
@@ -134,7 +132,7 @@ public final class ResultIndex implements ResultNames {
         this(file, _ -> true);
     }
 
-    private ResultIndex(RecordLog file, Predicate<String> hasCopy) {
+    private ResultIndex(RecordLog file, Predicate<SavedResult> hasCopy) {
         this.file = file;
         this.hasCopy = hasCopy;
         Reading reading = Reading.of(file);
@@ -148,7 +146,9 @@ public final class ResultIndex implements ResultNames {
      * that it once named, so it goes on naming them all.
      */
     public static ResultIndex open(Path path, DurableFiles blobs) throws IOException {
-        ResultIndex index = new ResultIndex(new RecordFile(path), blobs::mayHave);
+        ResultIndex index = new ResultIndex(
+                new RecordFile(path),
+                result -> result.chunks().stream().map(BlobRef::sha256).anyMatch(blobs::mayHave));
         if (index.incomplete) {
             Set<String> found = blobs.hashes();
             if (index.isEmpty() && !index.unreadable) {

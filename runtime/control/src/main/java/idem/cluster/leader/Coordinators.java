@@ -285,7 +285,10 @@ final class Coordinators {
         Supplier<CompletableFuture<Ledger>> commit = () -> term.commitLarge(new Entry.Advance(run, command));
         List<BlobRef> blobs = switch (command) {
             case RunCommand.Save save ->
-                save.results().stream().map(SavedResult::blob).toList();
+                save.results().stream()
+                        .flatMap(result -> result.chunks().stream())
+                        .toList();
+            case RunCommand.Keep keep -> keep.chunks();
             case RunCommand.Finish finish -> List.of(finish.outcome());
             case RunCommand.FinishInTrouble finish -> List.of(finish.outcome());
             default -> List.of();
@@ -293,7 +296,7 @@ final class Coordinators {
         return blobs.isEmpty()
                 ? commit.get()
                 : CompletableFuture.completedFuture(blobs)
-                        .thenComposeAsync(_ -> replicationCheck.name(blobs, commit), term.loop())
+                        .thenComposeAsync(_ -> replicationCheck.name(blobs, keptChunksIn(command), commit), term.loop())
                         .whenComplete((_, failure) -> {
                             if (failure == null) {
                                 rejectedBlobs.named(run, blobs);
@@ -301,6 +304,17 @@ final class Coordinators {
                                 rejectedBlobs.denied(run, TooFewCopiesException.blobsOf(failure));
                             }
                         });
+    }
+
+    /** A shard offers a result of several chunks only once it has had each of them kept. */
+    private static Set<BlobRef> keptChunksIn(RunCommand command) {
+        return command instanceof RunCommand.Save save
+                ? save.results().stream()
+                        .map(SavedResult::chunks)
+                        .filter(chunks -> chunks.size() > 1)
+                        .flatMap(List::stream)
+                        .collect(Collectors.toSet())
+                : Set.of();
     }
 
     /** Proposing such a command again could not help. */

@@ -81,7 +81,8 @@ final class CopyCensus {
         return hashes.isEmpty()
                 ? List.of()
                 : run.state().results().stream()
-                        .filter(result -> hashes.contains(result.blob().sha256()))
+                        .filter(result ->
+                                result.chunks().stream().map(BlobRef::sha256).anyMatch(hashes::contains))
                         .map(SavedResult::name)
                         .toList();
     }

@@ -29,6 +29,8 @@ final class ReplicationCheck {
     /** A copy that was read back so lately, as each is when it is written, is not read again. */
     private static final Duration READ_WITHIN = Duration.ofSeconds(10);
 
+    private static final Duration EVER = Duration.ofMillis(Long.MAX_VALUE);
+
     /** If a commit takes longer, the holders are asked again before anybody is told that it may drop its bytes. */
     private static final long STALE_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -48,11 +50,20 @@ final class ReplicationCheck {
 
     /** Has an entry committed, or fails with {@link TooFewCopiesException}. */
     CompletableFuture<Ledger> name(List<BlobRef> blobs, Supplier<CompletableFuture<Ledger>> commit) {
+        return name(blobs, Set.of(), commit);
+    }
+
+    /**
+     * Does the same where the ledger has named some of the blobs already, and so has had them repaired. Their holders need not read
+     * them back, which would take too long for all of a large result.
+     */
+    CompletableFuture<Ledger> name(
+            List<BlobRef> blobs, Set<BlobRef> named, Supplier<CompletableFuture<Ledger>> commit) {
         Naming naming = new Naming(blobs);
         namings.add(naming);
         blobs.forEach(blob -> givenUpNs.remove(blob.sha256()));
         long begunNs = term.loop().nanoTime();
-        return new Inquiry(blobs)
+        return new Inquiry(blobs, named)
                 .ask()
                 .thenCompose(_ -> {
                     naming.proposedAt = term.ledger().version();
@@ -60,7 +71,7 @@ final class ReplicationCheck {
                 })
                 .thenCompose(ledger -> term.loop().nanoTime() - begunNs < STALE_NS
                         ? CompletableFuture.completedFuture(ledger)
-                        : new Inquiry(blobs).ask().thenApply(_ -> ledger))
+                        : new Inquiry(blobs, named).ask().thenApply(_ -> ledger))
                 .whenCompleteAsync((_, _) -> namings.remove(naming), term.loop());
     }
 
@@ -101,26 +112,38 @@ final class ReplicationCheck {
     /** Asks every holder, and ends as soon as enough have answered. */
     private final class Inquiry {
         private final List<BlobRef> blobs;
+        private final Set<BlobRef> named;
         private final Map<String, List<NodeRecord>> witnesses = new HashMap<>();
         private final CompletableFuture<Void> verdict = new CompletableFuture<>();
         private int awaited;
 
-        Inquiry(List<BlobRef> blobs) {
+        Inquiry(List<BlobRef> blobs, Set<BlobRef> named) {
+            this.named = named;
             this.blobs = blobs;
         }
 
         CompletableFuture<Void> ask() {
+            ask(blobs.stream().filter(blob -> !named.contains(blob)).toList(), READ_WITHIN);
+            ask(
+                    blobs.stream()
+                            .filter(named::contains)
+                            .map(term.ledger()::locate)
+                            .toList(),
+                    EVER);
+            judge();
+            return verdict;
+        }
+
+        private void ask(List<BlobRef> some, Duration readWithin) {
             List<NodeRecord> nodes = term.ledger().roster().disks();
-            Holders.byDisk(blobs).subMap(0, nodes.size()).forEach((disk, held) -> {
+            Holders.byDisk(some).subMap(0, nodes.size()).forEach((disk, held) -> {
                 NodeRecord node = nodes.get(disk);
                 if (node.isLive()) {
                     awaited++;
-                    var _ = holders.ask(node.asDisk(), held, READ_WITHIN)
+                    var _ = holders.ask(node.asDisk(), held, readWithin)
                             .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
                 }
             });
-            judge();
-            return verdict;
         }
 
         private void hear(NodeRecord node, List<String> hashes) {

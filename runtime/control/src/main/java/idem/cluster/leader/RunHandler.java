@@ -192,7 +192,7 @@ final class RunHandler {
         List<SavedResult> news =
                 results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size()).stream()
                         .limit(IndexUpdate.MOST_RESULTS)
-                        .map(result -> new SavedResult(result.name(), ledger.locate(result.blob())))
+                        .map(result -> result.withChunks(ledger::locate))
                         .toList();
         var reply = new Reply.Watched(status(run, ledger), news, seats.addresses());
         var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));

@@ -113,7 +113,8 @@ final class SaveConfirmer {
                     .filter(result -> !run.unconfirmed().contains(result.name()))
                     .toList();
             holderLists = results.stream()
-                    .map(result -> ledger.locate(result.blob()).holders())
+                    .flatMap(result -> result.chunks().stream())
+                    .map(chunk -> ledger.locate(chunk).holders())
                     .collect(Collectors.toCollection(LinkedHashSet::new));
             ReplicationPolicy now = policy.of(ledger.roster());
             holderLists.stream()

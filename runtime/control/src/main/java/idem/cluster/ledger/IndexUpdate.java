@@ -77,7 +77,7 @@ public record IndexUpdate(
                 Math.min(count, run.confirmed().size()));
         for (SavedResult result : results.subList(0, count)) {
             digest = 31 * (31 * digest + result.name().hashCode())
-                    + result.blob().sha256().hashCode();
+                    + result.sha256().hashCode();
         }
         return new Position(count, digest, run.stop() != null && count == results.size());
     }

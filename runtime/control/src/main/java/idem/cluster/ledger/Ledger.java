@@ -3,7 +3,6 @@ package idem.cluster.ledger;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
@@ -136,8 +135,9 @@ public record Ledger(
     }
 
     private Stream<BlobRef> namedBlobs() {
-        Stream<BlobRef> results =
-                runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
+        Stream<BlobRef> results = runs.stream()
+                .flatMap(run -> run.state().results().stream())
+                .flatMap(result -> result.chunks().stream());
         return Stream.concat(results, runs.stream().flatMap(RunRecord::blobs));
     }
 

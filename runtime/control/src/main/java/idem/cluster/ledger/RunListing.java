@@ -67,7 +67,7 @@ public record RunListing(
                 .toList();
     }
 
-    /** Puts together what several sources say of one run. If they give a name two hashes, it is listed twice. */
+    /** Puts together what several sources say of one run. If they give a name two hashes, or cut it in two ways, it is listed twice. */
     static RunListing merge(List<RunListing> parts) {
         List<SavedResult> confirmed = distinct(parts.stream().flatMap(part -> part.confirmed.stream()));
         Set<String> settled = confirmed.stream().map(SavedResult::name).collect(Collectors.toSet());
@@ -97,7 +97,9 @@ public record RunListing(
 
     /** Returns how the run stopped, but only if every result that it had saved is listed. */
     public Optional<Stop> wholeStop() {
-        return Optional.ofNullable(stop).filter(known -> confirmed.size() >= known.results());
+        return Optional.ofNullable(stop)
+                .filter(known ->
+                        confirmed.stream().map(SavedResult::name).distinct().count() >= known.results());
     }
 
     /** Lists the confirmed results, and then the others. */
@@ -108,7 +110,7 @@ public record RunListing(
     /** Lists every blob that it names. */
     public Stream<BlobRef> blobs() {
         return Stream.of(
-                        results().stream().map(SavedResult::blob),
+                        results().stream().flatMap(result -> result.chunks().stream()),
                         Stream.ofNullable(stop == null ? null : stop.outcome),
                         Stream.ofNullable(origin).flatMap(Origin::blobs))
                 .flatMap(blobs -> blobs);
@@ -128,7 +130,7 @@ public record RunListing(
     }
 
     public RunListing withBlobs(UnaryOperator<BlobRef> change) {
-        UnaryOperator<SavedResult> result = old -> new SavedResult(old.name(), change.apply(old.blob()));
+        UnaryOperator<SavedResult> result = old -> old.withChunks(change);
         return new RunListing(
                 number,
                 identity,
@@ -150,12 +152,8 @@ public record RunListing(
     }
 
     private static List<SavedResult> distinct(Stream<SavedResult> results) {
-        Map<List<String>, SavedResult> seen = new LinkedHashMap<>();
-        results.forEach(result -> seen.merge(
-                List.of(result.name(), result.blob().sha256()),
-                result,
-                (one, other) -> new SavedResult(
-                        one.name(), one.blob().alsoOn(other.blob().holders()))));
+        Map<List<Object>, SavedResult> seen = new LinkedHashMap<>();
+        results.forEach(result -> seen.merge(List.of(result.name(), result.content()), result, SavedResult::alsoOn));
         return List.copyOf(seen.values());
     }
 }

@@ -50,7 +50,9 @@ public record RunRecord(
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
     static RunRecord restored(long id, RunListing listing) {
         Map<String, SavedResult> byName = new LinkedHashMap<>();
-        listing.results().forEach(result -> byName.putIfAbsent(result.name(), result));
+        listing.results()
+                .forEach(result ->
+                        byName.merge(result.name(), result, (known, other) -> known.isMendedBy(other) ? other : known));
         RunListing.Stop stop = listing.wholeStop().orElse(new RunListing.Stop(Phase.FAILED, null, CUT_SHORT, 0));
         return new RunRecord(
                 id,
@@ -145,7 +147,7 @@ public record RunRecord(
     }
 
     private static boolean lacksBytes(RunState state) {
-        return state.results().stream().map(SavedResult::blob).anyMatch(RunRecord::isGone);
+        return state.results().stream().anyMatch(SavedResult::isMissing);
     }
 
     /** A recovery gives no holder to a blob that it did not find. */

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,17 +52,27 @@ public final class DiskInventory {
         return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
     }
 
+    /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
     private static FoundRun judge(RunListing run) {
         List<SavedResult> all = run.results();
-        Map<String, Long> hashes =
-                all.stream().collect(Collectors.groupingBy(SavedResult::name, Collectors.counting()));
-        Predicate<SavedResult> agreed = result -> hashes.getOrDefault(result.name(), 0L) == 1;
-        Predicate<SavedResult> atHand =
-                agreed.and(result -> !result.blob().holders().isEmpty());
+        Map<String, Set<String>> hashes = all.stream()
+                .collect(Collectors.groupingBy(
+                        SavedResult::name, Collectors.mapping(SavedResult::sha256, Collectors.toSet())));
+        Map<String, SavedResult> best = all.stream()
+                .collect(Collectors.toMap(
+                        SavedResult::name, result -> result, (one, other) -> one.isMissing() ? other : one));
+        Predicate<SavedResult> agreed =
+                result -> hashes.getOrDefault(result.name(), Set.of()).size() == 1;
+        Function<List<SavedResult>, Stream<SavedResult>> chosen = some -> some.stream()
+                .filter(agreed)
+                .map(result -> best.getOrDefault(result.name(), result))
+                .distinct();
         return new FoundRun(
                 run.withResults(
-                        run.confirmed().stream().filter(agreed).toList(),
-                        run.unconfirmed().stream().filter(atHand).toList()),
+                        chosen.apply(run.confirmed()).toList(),
+                        chosen.apply(run.unconfirmed())
+                                .filter(result -> !result.isMissing())
+                                .toList()),
                 all.stream().filter(agreed.negate()).toList());
     }
 }

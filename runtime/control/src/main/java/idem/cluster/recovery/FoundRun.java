@@ -19,9 +19,7 @@ public record FoundRun(RunListing listing, List<SavedResult> disputed) {
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
-        return listing.confirmed().stream()
-                .filter(result -> result.blob().holders().isEmpty())
-                .toList();
+        return listing.confirmed().stream().filter(result -> result.isMissing()).toList();
     }
 
     /** Returns the run as the ledger lists it, with the holders that were found, if the disks knew of the blob by then. */

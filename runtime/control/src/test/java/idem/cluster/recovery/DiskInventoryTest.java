@@ -71,6 +71,24 @@ class DiskInventoryTest {
         assertThat(ledger.run(8).orElseThrow().unconfirmed()).containsExactly("other");
     }
 
+    @Test
+    void aLargeResultIsMissingUntilEveryChunkOfOneWayToCutItIsFound() {
+        add(0, run("a", CANCELLED, List.of(chunked(List.of(), "1", "2")), List.of()), "1");
+        assertThat(findings.runs().getFirst().missing()).hasSize(1);
+
+        add(1, run("a", CANCELLED, List.of(chunked(List.of(), "3", "4")), List.of()), "3", "4");
+
+        assertThat(findings.runs().getFirst().listing().results()).containsExactly(chunked(List.of(1), "3", "4"));
+        assertThat(findings.runs().getFirst().isWhole()).isTrue();
+    }
+
+    private static SavedResult chunked(List<Integer> holders, String... hashes) {
+        return SavedResult.of(
+                "large",
+                "whole",
+                Stream.of(hashes).map(hash -> new BlobRef(hash, 1, holders)).toList());
+    }
+
     private void add(int disk, RunListing run, String... copies) {
         findings.add(disk, new DiskContents(List.of(run), Set.of(copies), List.of()));
     }

@@ -134,6 +134,7 @@ public final class Coordinator {
         }
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
+            case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> results.hear(node, published, known.course());
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);

@@ -104,14 +104,14 @@ final class ReplayGate {
 
     private void withhold(Owner owner, Report.Published published, List<SavedResult> saved) {
         saved.subList(savedHashes.size(), saved.size())
-                .forEach(result -> savedHashes.put(result.name(), result.blob().sha256()));
+                .forEach(result -> savedHashes.put(result.name(), result.sha256()));
         List<String> fresh = new ArrayList<>();
         List<String> same = new ArrayList<>();
         for (SavedResult result : published.results()) {
             String hash = savedHashes.get(result.name());
             if (hash == null) {
                 fresh.add(result.name());
-            } else if (hash.equals(result.blob().sha256())) {
+            } else if (hash.equals(result.sha256())) {
                 same.add(result.name());
             }
         }

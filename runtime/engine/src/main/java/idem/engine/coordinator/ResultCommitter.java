@@ -71,6 +71,17 @@ final class ResultCommitter {
         }
     }
 
+    /** Chunks are no result yet, so they need not wait for replays. Those of a copy that is fenced off go when the run stops. */
+    void hear(int node, Report.ChunksStored stored) {
+        var kept = new Direction.ChunksKept(stored.shard(), stored.incarnation(), stored.chunks());
+        record(
+                new RunCommand.Keep(stored.chunks()),
+                node,
+                stored.shard(),
+                stored.incarnation(),
+                () -> network.toHost(node, kept.toPacket()));
+    }
+
     List<SavedResult> saved() {
         return receipts.saved();
     }
@@ -119,13 +130,17 @@ final class ResultCommitter {
     private void save(int node, Report.Published published, Runnable whenApplied) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
+        record(command, node, published.shard(), published.incarnation(), whenApplied);
+    }
+
+    /** Proposes a command that names chunks, and has the shard store again any that too few machines hold. */
+    private void record(RunCommand command, int node, int shard, int incarnation, Runnable whenApplied) {
         var _ = proposer.propose(command).whenComplete((_, failure) -> {
             List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
             if (failure == null) {
                 proposer.underLock(whenApplied);
             } else if (!lacking.isEmpty()) {
-                network.toHost(
-                        node, new Direction.StoreAgain(published.shard(), published.incarnation(), lacking).toPacket());
+                network.toHost(node, new Direction.StoreAgain(shard, incarnation, lacking).toPacket());
             }
         });
     }

@@ -47,11 +47,9 @@ final class SaveReceipts {
     private boolean answer(Applied applied) {
         Report.Published published = applied.published;
         Map<String, String> lacking = new HashMap<>();
-        published
-                .results()
-                .forEach(result -> lacking.put(result.name(), result.blob().sha256()));
+        published.results().forEach(result -> lacking.put(result.name(), result.sha256()));
         for (int i = saved.size() - 1; i >= 0 && !lacking.isEmpty(); i--) {
-            lacking.remove(saved.get(i).name(), saved.get(i).blob().sha256());
+            lacking.remove(saved.get(i).name(), saved.get(i).sha256());
         }
         if (lacking.isEmpty()) {
             String last = published.results().getLast().name();

@@ -319,6 +319,8 @@ public final class RunHost implements AutoCloseable {
                 runners.tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
             case Direction.StoreAgain again ->
                 runners.tell(again.shard(), again.incarnation(), shard -> shard.storeAgain(again.blobs()));
+            case Direction.ChunksKept kept ->
+                runners.tell(kept.shard(), kept.incarnation(), shard -> shard.kept(kept.chunks()));
             case Direction.Saved saved ->
                 runners.tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
             case Direction.Withheld withheld -> {

@@ -474,7 +474,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private void leave(Shard running) {
         running.leave();
         throttle.account(running);
-        if (throttle.stopAwaitingTasks(running)) {
+        if (throttle.stopAwaitingOwnWork(running)) {
             resumeIfPaused();
         }
         wantsTick = running.hasTimers();

@@ -4,14 +4,14 @@ import idem.engine.shard.Shard;
 
 /**
  * Counts a shard's part of the node's {@link UncommittedBytes}, and pauses its objects while the node lacks room or the shard has too
- * many tasks. The worker that has the shard calls it, but any thread may ask what the shard waits for.
+ * many tasks or unstored chunks. The worker that has the shard calls it, but any thread may ask what the shard waits for.
  */
 final class Throttle {
     private final UncommittedBytes backlog;
     private final UncommittedBytes.Share share;
     private final ShardRunner.Overseer overseer;
     private long backlogBytes;
-    private boolean awaitsTasks;
+    private boolean awaitsOwnWork;
     private volatile boolean paused;
     private volatile boolean awaitsRoomForImage;
 
@@ -45,9 +45,9 @@ final class Throttle {
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
         boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
         running.setLacksRoom(lacksRoom);
-        awaitsTasks = running.hasTooManyTasks();
-        paused = lacksRoom || awaitsTasks;
-        if (awaitsTasks || !running.hasAwakeObjects()) {
+        awaitsOwnWork = running.isCrowded();
+        paused = lacksRoom || awaitsOwnWork;
+        if (awaitsOwnWork || !running.hasAwakeObjects()) {
             share.stopWaiting();
         } else if (lacksRoom) {
             share.startWaiting();
@@ -59,12 +59,12 @@ final class Throttle {
         share.stopWaiting();
     }
 
-    /** Ends a wait for tasks if enough of them have finished, and says whether it did. */
-    boolean stopAwaitingTasks(Shard running) {
-        if (!awaitsTasks || running.hasTooManyTasks()) {
+    /** Ends a wait for tasks or chunks if enough of them have finished, and says whether it did. */
+    boolean stopAwaitingOwnWork(Shard running) {
+        if (!awaitsOwnWork || running.isCrowded()) {
             return false;
         }
-        awaitsTasks = false;
+        awaitsOwnWork = false;
         return true;
     }
 

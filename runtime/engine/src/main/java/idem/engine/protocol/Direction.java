@@ -59,6 +59,9 @@ public sealed interface Direction {
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 
+    /** The control group has these chunks on record. */
+    record ChunksKept(int shard, int incarnation, List<BlobRef> chunks) implements Direction {}
+
     /**
      * Replays have yet to catch up, so these results of a shard must wait.
      *
@@ -74,7 +77,7 @@ public sealed interface Direction {
     /** Asks for a report, which must give this number. */
     record Poll(long number) implements Direction {}
 
-    /** Too few machines still hold these results of a shard, which were therefore not saved. */
+    /** Too few machines still hold these chunks of a shard's results, which were therefore not recorded. */
     record StoreAgain(int shard, int incarnation, List<BlobRef> blobs) implements Direction {}
 
     /** The run is being dealt out again, so the host need not repeat that it ran out of memory in {@code epoch}. */

@@ -6,7 +6,6 @@ import idem.engine.run.SavedResult;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -17,24 +16,18 @@ import java.util.List;
 public record Publications(long count, long digest) {
     public static final Publications NONE = new Publications(0, 0);
 
-    public static Publications of(String name, byte[] content) {
-        return of(name, HexFormat.of().formatHex(sha256(content)));
+    public static Publications of(String name, String contentSha256) {
+        return new Publications(
+                1,
+                ByteBuffer.wrap(sha256((contentSha256 + name).getBytes(UTF_8))).getLong());
     }
 
     public static Publications of(List<SavedResult> saved) {
-        return saved.stream()
-                .map(result -> of(result.name(), result.blob().sha256()))
-                .reduce(NONE, Publications::plus);
+        return saved.stream().map(result -> of(result.name(), result.sha256())).reduce(NONE, Publications::plus);
     }
 
     public Publications plus(Publications other) {
         return new Publications(count + other.count, digest + other.digest);
-    }
-
-    private static Publications of(String name, String contentSha256) {
-        return new Publications(
-                1,
-                ByteBuffer.wrap(sha256((contentSha256 + name).getBytes(UTF_8))).getLong());
     }
 
     private static byte[] sha256(byte[] bytes) {

@@ -2,6 +2,7 @@ package idem.engine.protocol;
 
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Progress;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
@@ -78,6 +79,9 @@ public sealed interface Report {
                     behind);
         }
     }
+
+    /** Chunks of a shard's results that are stored, and that it holds in memory until the control group has them on record. */
+    record ChunksStored(int shard, int incarnation, List<BlobRef> chunks) implements Report {}
 
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}

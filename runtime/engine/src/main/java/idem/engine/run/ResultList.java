@@ -44,8 +44,7 @@ final class ResultList extends AbstractList<SavedResult> {
             if (place == null) {
                 places = places.plus(result.name(), next.size());
                 next = next.plus(result);
-            } else if (next.get(place).blob().holders().isEmpty()
-                    && next.get(place).blob().sha256().equals(result.blob().sha256())) {
+            } else if (next.get(place).isMendedBy(result)) {
                 next = next.with(place, result);
             }
         }

@@ -55,6 +55,10 @@ public sealed interface RunCommand {
             @Tag(4) List<ResultTrace> traces)
             implements RunCommand {}
 
+    /** Has chunks of results that are still being written kept and repaired, until those are saved or the run stops. */
+    @Tag(8)
+    record Keep(@Tag(1) List<BlobRef> chunks) implements RunCommand {}
+
     @Tag(4)
     record Finish(@Tag(1) BlobRef outcome) implements RunCommand {}
 

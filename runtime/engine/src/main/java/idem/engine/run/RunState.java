@@ -5,9 +5,14 @@ import idem.engine.ports.BlobRef;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /**
  * Everything that the control group holds about one run. It is immutable, and a function of the log alone.
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param trace what the results waited for, which has no bearing on anything else
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
  * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
+ * @param openChunks the chunks of results that are not yet saved, by their hashes
  */
 public record RunState(
         @Tag(1) Phase phase,
@@ -29,7 +35,8 @@ public record RunState(
         @Tag(6) List<SavedResult> results,
         @Tag(7) RunTrace trace,
         @Tag(8) @Nullable BlobRef outcome,
-        @Tag(9) String error) {
+        @Tag(9) String error,
+        @Tag(10) Map<String, BlobRef> openChunks) {
 
     /** Ends the error of a run whose replay disagrees with a saved result. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
@@ -45,15 +52,16 @@ public record RunState(
                 List.of(),
                 RunTrace.EMPTY,
                 null,
-                "");
+                "",
+                Map.of());
     }
 
     public RunState along(PlacementOrder firstLine) {
-        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error);
+        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error, openChunks);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
-        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error);
+        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error, openChunks);
     }
 
     public RunState withResults(List<SavedResult> nextResults) {
@@ -65,13 +73,23 @@ public record RunState(
         return with(course, ResultList.of(results).adding(more));
     }
 
-    /** Changes the references to the results and the outcome, which must go on naming the same bytes. */
+    /** Changes the references to the results, their chunks and the outcome, which must go on naming the same bytes. */
     public RunState withSavedBlobs(UnaryOperator<BlobRef> change) {
-        List<SavedResult> next = results.stream()
-                .map(result -> new SavedResult(result.name(), change.apply(result.blob())))
-                .toList();
+        List<SavedResult> next =
+                results.stream().map(result -> result.withChunks(change)).toList();
+        Map<String, BlobRef> open = new HashMap<>(openChunks);
+        open.replaceAll((_, chunk) -> change.apply(chunk));
         return new RunState(
-                phase, plan, packs, line, course, next, trace, outcome == null ? null : change.apply(outcome), error);
+                phase,
+                plan,
+                packs,
+                line,
+                course,
+                next,
+                trace,
+                outcome == null ? null : change.apply(outcome),
+                error,
+                open);
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -95,7 +113,8 @@ public record RunState(
                 results,
                 RunTrace.EMPTY,
                 outcome,
-                error);
+                error,
+                Map.of());
     }
 
     /**
@@ -132,13 +151,14 @@ public record RunState(
     /** Lists the blobs that must be kept and repaired, the most precious first. */
     public List<BlobRef> durableBlobs() {
         List<BlobRef> blobs = new ArrayList<>();
-        results.forEach(result -> blobs.add(result.blob()));
+        results.forEach(result -> blobs.addAll(result.chunks()));
         if (outcome != null) {
             blobs.add(outcome);
         }
         if (phase == Phase.RUNNING) {
             blobs.add(plan);
             blobs.addAll(packs);
+            blobs.addAll(openChunks.values());
         }
         return blobs;
     }
@@ -148,6 +168,7 @@ public record RunState(
             case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
             case RunCommand.Commit commit -> with(course.commit(commit), results);
             case RunCommand.Save save -> save(save);
+            case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
             case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
             case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
@@ -162,18 +183,35 @@ public record RunState(
         ResultList known = ResultList.of(results);
         for (SavedResult again : command.results()) {
             SavedResult saved = known.named(again.name());
-            if (saved != null && !again.blob().sha256().equals(saved.blob().sha256())) {
+            if (saved != null && !again.sha256().equals(saved.sha256())) {
                 return stop(
                         Phase.FAILED,
                         null,
                         "a replay published " + saved.name() + " with other bytes than were saved" + EITHER_IS_WRONG);
             }
         }
-        return with(course, known.adding(command.results())).withTrace(trace.with(command.traces()));
+        ResultList next = known.adding(command.results());
+        // A replay may have cut a saved result in other places, and another result may share one of those chunks.
+        List<BlobRef> nowSaved = command.results().stream()
+                .flatMap(result -> Objects.requireNonNull(next.named(result.name())).chunks().stream())
+                .toList();
+        return with(course, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
+    }
+
+    /** Versions of the state share the map, so this takes logarithmic time for each chunk. */
+    private RunState withOpenChunks(List<BlobRef> added, List<BlobRef> removed) {
+        PMap<String, BlobRef> open =
+                openChunks instanceof PMap<String, BlobRef> shared ? shared : HashTreePMap.from(openChunks);
+        for (BlobRef chunk : added) {
+            open = open.plus(
+                    chunk.sha256(), open.getOrDefault(chunk.sha256(), chunk).alsoOn(chunk.holders()));
+        }
+        open = open.minusAll(removed.stream().map(BlobRef::sha256).toList());
+        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, open);
     }
 
     private RunState with(ExecutionState nextCourse, List<SavedResult> nextResults) {
-        return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error);
+        return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error, openChunks);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -186,6 +224,7 @@ public record RunState(
                 List.copyOf(results),
                 trace,
                 finalOutcome,
-                why);
+                why,
+                Map.of());
     }
 }

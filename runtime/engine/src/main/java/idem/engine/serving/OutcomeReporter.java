@@ -12,14 +12,19 @@ import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Says what a shard's objects did, and what they are left waiting for. */
 public final class OutcomeReporter {
     private OutcomeReporter() {}
 
-    /** Returns the shard's part of the outcome. No object may be awake. */
-    public static Report.Ended of(int shard, Population population) {
+    /**
+     * Returns the shard's part of the outcome. No object may be awake.
+     *
+     * @param unpublished by object, a result that it has appended to and not published
+     */
+    public static Report.Ended of(int shard, Population population, Map<Long, String> unpublished) {
         List<History> histories = new ArrayList<>();
         Children children = population.retired;
         List<Failure> failures = new ArrayList<>();
@@ -35,6 +40,8 @@ public final class OutcomeReporter {
                 failures.add(object.failure);
             } else if (wait != null) {
                 waits.add(wait);
+            } else if (unpublished.containsKey(object.id)) {
+                waits.add(new Wait(object.id, object.name, Wait.unpublished(unpublished.get(object.id)), ""));
             }
         }
         int[] ids = population.objects().stream()

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** What program code can ask of the engine, on behalf of whichever of a shard's objects is running. */
 public final class Services extends Activity {
     private static final long PUBLICATION = -3;
+    private static final long APPENDING = -5;
 
     private final Population population;
     private final TaskQueue tasks;
@@ -50,7 +51,13 @@ public final class Services extends Activity {
 
     /** Takes what objects publish. */
     public interface ResultSink {
-        void add(String name, byte[] content, Ordinal ordinal);
+
+        void append(long object, String name, byte[] piece);
+
+        void publish(String name, byte[] lastPiece, Ordinal ordinal);
+
+        /** Says whether objects must wait for some of that to be stored. */
+        boolean isCrowded();
     }
 
     /** Serves a request that is already queued on top of the one that asks for it, which saves suspending that. */
@@ -65,6 +72,12 @@ public final class Services extends Activity {
         public void publish(String name, byte[] content) {
             wired.requirePublishable(name);
             services.publish(name, content.clone());
+        }
+
+        @Override
+        public void append(String name, byte[] piece) {
+            wired.requirePublishable(name);
+            services.append(name, piece.clone());
         }
 
         @Override
@@ -144,10 +157,7 @@ public final class Services extends Activity {
                 new FutureName(caller.id, caller.futures++),
                 function.getClass(),
                 Arrays.copyOf(words.array(), words.size()));
-        if (tasks.isCrowded()) {
-            caller.interrupted = true;
-            ContinuationContext.current().pollSoon();
-        }
+        pauseSoonIf(tasks.isCrowded());
         return future;
     }
 
@@ -253,9 +263,33 @@ public final class Services extends Activity {
         if (!object.publishes(name)) {
             throw Misuse.alreadyPublished(name);
         }
+        addToHistory(PUBLICATION, name, content);
+        results.publish(name, content, ordinal(object, 0));
+        pauseSoonIf(results.isCrowded());
+    }
+
+    private void append(String name, byte[] piece) {
+        ActiveObject object = running();
+        population.program().rules().requireOwn(object.id, name);
+        if (object.published != null && object.published.contains(name)) {
+            throw Misuse.alreadyPublished(name);
+        }
+        addToHistory(APPENDING, name, piece);
+        results.append(object.id, name, piece);
+        pauseSoonIf(results.isCrowded());
+    }
+
+    private void addToHistory(long event, String name, byte[] bytes) {
+        ActiveObject object = running();
         WordList words = encode(name);
-        population.program().values().write(content, words);
-        object.history = Fold.words(Fold.of(object.history, PUBLICATION), words.array(), 0, words.size());
-        results.add(name, content, ordinal(object, 0));
+        population.program().values().write(bytes, words);
+        object.history = Fold.words(Fold.of(object.history, event), words.array(), 0, words.size());
+    }
+
+    private void pauseSoonIf(boolean isCrowded) {
+        if (isCrowded) {
+            running().interrupted = true;
+            ContinuationContext.current().pollSoon();
+        }
     }
 }

@@ -13,7 +13,6 @@ import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Tracer;
-import idem.engine.wire.RecordCodec;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,10 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The results that a shard has published and that are not yet saved. They are stored side by side, and then recorded in
@@ -36,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While replays catch up, the coordinator has new results withheld. Pausing their objects could keep a replay from ever
  * catching up. So past a bound, only the store keeps their bytes.
  */
-final class Results {
+final class Results implements Services.ResultSink {
     private static final int MOST_IN_FLIGHT = 64;
     private static final long LEAST_HELD_BYTES = 1 << 20;
     private static final int HELD_BYTES_PER_QUEUE_BYTE = 4;
@@ -44,12 +40,12 @@ final class Results {
     /** The network has a copy of one piece of a result for each other disk, until that disk answers. */
     private static final int PIECE_BYTES = 1 << 20;
 
-    private static final long RETRY_NS = 300_000_000;
+    /** How long a report waits for its answer before it is sent again. */
+    static final long RETRY_NS = 300_000_000;
 
-    /** The run starts afresh if the bytes that only the store has can't be had for so long. */
-    private static final long MOST_FETCH_NS = 300_000_000_000L;
+    /** The leader asks the holders for each chunk that a report names. */
+    private static final long RETRY_NS_PER_CHUNK = 1_000_000;
 
-    private static final RecordCodec<BlobRef> BLOBS = RecordCodec.of(BlobRef.class);
     private static final System.Logger LOG = System.getLogger(Results.class.getName());
 
     private final int shard;
@@ -57,6 +53,8 @@ final class Results {
     private final ShardEnvironment world;
     private final Driver driver;
     private final Tracer tracer;
+    private final ChunkUploader uploader;
+    private final OpenResults open;
     /** These come before all that are offered. */
     private final Deque<Result> withheld = new ArrayDeque<>();
 
@@ -71,38 +69,14 @@ final class Results {
     private long copiedBytes;
     private boolean reported;
     private long reportedNs;
+    private long retryNs = RETRY_NS;
     private volatile long savedCount;
 
-    private static final class Result {
-        final String name;
-        final Ordinal ordinal;
-        final ResultTrace trace;
-
-        /** Null if only the store has it. */
-        byte @Nullable [] content;
-
-        @Nullable
-        CompletableFuture<BlobRef> storing;
-
-        @Nullable
-        CompletableFuture<byte[]> fetching;
-
-        long fetchedSinceNs;
-
-        @Nullable
-        BlobRef blob;
-
-        /** Whether too few machines still have the blob. */
-        boolean lacksCopies;
-
-        Result(String name, Ordinal ordinal, ResultTrace trace) {
-            this.ordinal = ordinal;
-            this.name = name;
-            this.trace = trace;
-        }
-
+    private record Result(String name, ResultContent content, Ordinal ordinal, ResultTrace trace) {
+        /** Leaves out what the uploader counts. */
         int bytes() {
-            return content == null ? 0 : content.length;
+            ResultChunk first = content.chunks().getFirst();
+            return first.isWholeResult() ? first.bytesInMemory() : 0;
         }
     }
 
@@ -112,11 +86,30 @@ final class Results {
         this.world = world;
         this.driver = driver;
         this.tracer = tracer;
+        uploader = new ChunkUploader(shard, incarnation, world, driver);
+        open = new OpenResults(uploader, world.tuning().chunkBytes());
     }
 
-    void add(String name, byte[] content, Ordinal ordinal) {
-        published = published.plus(Publications.of(name, content));
-        queue(name, content, null, ordinal);
+    @Override
+    public void append(long object, String name, byte[] piece) {
+        open.append(object, name, piece);
+    }
+
+    @Override
+    public void publish(String name, byte[] lastPiece, Ordinal ordinal) {
+        ResultContent content = open.close(ordinal.object(), name, lastPiece);
+        published = published.plus(Publications.of(name, content.sha256()));
+        queue(name, content, ordinal);
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return uploader.isCrowded();
+    }
+
+    /** Names, for each object that has any, the first result that it has appended to and not published. */
+    Map<Long, String> unpublished() {
+        return open.firstByObject();
     }
 
     Publications published() {
@@ -138,11 +131,15 @@ final class Results {
 
     /** Leaves out those that are withheld, since the run must be able to stall or end while they are. */
     int beingSaved() {
-        return offered.size();
+        return offered.size() + uploader.size();
+    }
+
+    boolean hasTimers() {
+        return unsaved() + uploader.size() > 0;
     }
 
     long backlogBytes() {
-        return offeredBytes + copiedBytes;
+        return offeredBytes + copiedBytes + uploader.queuedBytes();
     }
 
     void saved(String last) {
@@ -163,9 +160,11 @@ final class Results {
             Result result = offered.getFirst();
             if (answer.alreadySaved().contains(result.name)) {
                 var _ = takeFirst();
-            } else if (answer.names().contains(result.name) && isStored(result)) {
+            } else if (answer.names().contains(result.name) && result.content.isStored()) {
                 withheld.addLast(takeFirst());
-                result.content = withheldBytes + result.bytes() > mostBytes ? null : result.content;
+                if (withheldBytes + result.bytes() > mostBytes) {
+                    result.content.chunks().forEach(ResultChunk::leaveToStore);
+                }
                 withheldBytes += result.bytes();
                 withholding = withholding.plus(new WithheldResults(1, answer.savedThen()));
             } else {
@@ -185,43 +184,42 @@ final class Results {
         withholding = WithheldResults.NONE;
     }
 
+    void kept(List<BlobRef> chunks) {
+        uploader.kept(chunks);
+    }
+
     void storeAgain(List<BlobRef> blobs) {
+        uploader.storeAgain(blobs);
+        Set<BlobRef> lacking = Set.copyOf(blobs);
         offered.stream()
                 .limit(MOST_IN_FLIGHT)
-                .filter(result -> isStored(result) && blobs.contains(result.blob))
-                .forEach(result -> {
-                    result.storing = null;
-                    result.lacksCopies = true;
-                });
+                .flatMap(result -> result.content.chunks().stream())
+                .filter(chunk -> chunk.isStored() && lacking.contains(chunk.blob()))
+                .forEach(ResultChunk::lostCopies);
     }
 
     /** Stores what isn't stored, and reports what is. */
     void advance() {
+        uploader.advance();
         copiedBytes = 0;
         if (unsaved() == 0) {
             return;
         }
-        List<SavedResult> stored = new ArrayList<>();
+        List<Result> stored = new ArrayList<>();
         int seen = 0;
         for (Result result : offered) {
-            if (isStored(result)) {
-                if (stored.size() == seen) {
-                    stored.add(new SavedResult(result.name, Objects.requireNonNull(result.blob)));
-                }
-            } else if (result.content != null && result.storing == null) {
-                store(result, result.content);
-            } else if (result.content == null && seen == 0) {
-                fetch(result);
+            if (!result.content.isStored()) {
+                store(result, seen == 0);
+                copiedBytes += (long) world.blobs().uploadsPerResult() * Math.min(result.bytes(), PIECE_BYTES);
+            } else if (stored.size() == seen) {
+                stored.add(result);
             }
-            copiedBytes += isStored(result)
-                    ? 0
-                    : (long) world.blobs().uploadsPerResult() * Math.min(result.bytes(), PIECE_BYTES);
             if (++seen == MOST_IN_FLIGHT) {
                 break;
             }
         }
         long nowNs = world.nanoClock().getAsLong();
-        boolean overdue = nowNs - reportedNs >= RETRY_NS;
+        boolean overdue = nowNs - reportedNs >= retryNs;
         if (!stored.isEmpty() && (!reported || overdue)) {
             if (reported) {
                 // The last report got no answer, so it may have been lost, or have met a new coordinator.
@@ -235,10 +233,8 @@ final class Results {
     }
 
     void cancel() {
-        offered.stream()
-                .flatMap(result -> Stream.of(result.storing, result.fetching))
-                .filter(Objects::nonNull)
-                .forEach(operation -> operation.cancel(false));
+        uploader.cancel();
+        offered.forEach(result -> result.content.chunks().forEach(ResultChunk::cancel));
     }
 
     void write(ImageWriter out) {
@@ -247,40 +243,29 @@ final class Results {
         out.writeInt(unsaved());
         Stream.concat(withheld.stream(), offered.stream()).forEach(result -> {
             out.writeString(result.name);
-            out.writeBoolean(result.content != null);
-            out.writeBytes(result.content != null ? result.content : BLOBS.encode(Objects.requireNonNull(result.blob)));
+            out.writeString(result.content.sha256());
+            ChunkUploader.writeChunks(result.content.chunks(), out);
         });
+        open.write(out);
     }
 
     /** The shard's objects must have been restored. */
     void read(ImageReader in, Services services) {
-        record Entry(String name, boolean isContent, byte[] bytes) {}
         published = new Publications(in.readLong(), in.readLong());
-        List<Entry> entries = new ArrayList<>();
+        Map<String, ResultContent> contents = new LinkedHashMap<>();
         for (int left = in.readInt(); left > 0; left--) {
-            entries.add(new Entry(in.readString(), in.readBoolean(), in.readBytes()));
+            String name = in.readString();
+            contents.put(name, new ResultContent(in.readString(), uploader.readChunks(name, in)));
         }
-        Map<String, Ordinal> ordinals =
-                services.ordinalsOf(entries.stream().map(Entry::name).toList());
-        for (Entry entry : entries) {
-            queue(
-                    entry.name,
-                    entry.isContent ? entry.bytes : null,
-                    entry.isContent ? null : BLOBS.decode(entry.bytes),
-                    Objects.requireNonNull(ordinals.get(entry.name)));
-        }
+        Map<String, Ordinal> ordinals = services.ordinalsOf(List.copyOf(contents.keySet()));
+        contents.forEach((name, content) -> queue(name, content, Objects.requireNonNull(ordinals.get(name))));
+        open.read(in);
         savedCount = published.count() - unsaved();
     }
 
-    private static boolean isStored(Result result) {
-        return result.blob != null && !result.lacksCopies;
-    }
-
-    private void queue(String name, byte @Nullable [] content, @Nullable BlobRef blob, Ordinal ordinal) {
+    private void queue(String name, ResultContent content, Ordinal ordinal) {
         LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
-        var result = new Result(name, ordinal, tracer.published(name));
-        result.content = content;
-        result.blob = blob;
+        var result = new Result(name, content, ordinal, tracer.published(name));
         offered.addLast(result);
         offeredBytes += result.bytes();
     }
@@ -289,17 +274,21 @@ final class Results {
         Result result = offered.removeFirst();
         offeredBytes -= result.bytes();
         reported = false;
-        if (result.fetching != null) {
-            result.fetching.cancel(false);
-            result.fetching = null;
-        }
+        result.content.chunks().forEach(ResultChunk::stopFetching);
         return result;
     }
 
-    private void report(List<SavedResult> stored, long nowNs) {
+    private void report(List<Result> results, long nowNs) {
+        List<SavedResult> stored = results.stream()
+                .map(result -> result.content.savedAs(result.name))
+                .toList();
         reportedNs = nowNs;
+        retryNs = RETRY_NS
+                + RETRY_NS_PER_CHUNK
+                        * stored.stream()
+                                .mapToLong(result -> result.laterChunks().size())
+                                .sum();
         long nowUs = world.trace().clock().toUs(nowNs);
-        List<Result> results = offered.stream().limit(stored.size()).toList();
         List<ResultTrace> traces =
                 results.stream().map(result -> result.trace.offeredAt(nowUs)).toList();
         Map<String, Ordinal> ordinals = new LinkedHashMap<>();
@@ -313,34 +302,23 @@ final class Results {
                         new Report.Published(shard, incarnation, stored, traces, ordinals, withholding).toPacket());
     }
 
-    private void store(Result result, byte[] content) {
-        result.storing = world.blobs().putResult(result.name, content);
-        var _ = result.storing.whenComplete((blob, failure) -> driver.post(() -> {
-            if (blob == null) {
-                driver.fail("the result " + result.name + " could not be stored: " + failure.getMessage(), failure);
+    /** Only the first result gets bytes back to store them again. If they are lost, only a run from the start can compute them. */
+    private void store(Result result, boolean isFirst) {
+        List<ResultChunk> next = result.content.chunks().stream()
+                .filter(chunk -> !chunk.isStored() && !chunk.awaitsKeeping())
+                .limit(ChunkUploader.WINDOW_CHUNKS)
+                .toList();
+        offeredBytes -= result.bytes();
+        for (ResultChunk chunk : next) {
+            if (isFirst && chunk.needsFetching()) {
+                long nowNs = world.nanoClock().getAsLong();
+                if (!chunk.fetch(world, driver, nowNs) && nowNs - reportedNs >= RETRY_NS) {
+                    reportedNs = nowNs;
+                    world.network().toCoordinator(new Report.CheckpointLost(shard, incarnation).toPacket());
+                }
             }
-            result.blob = blob;
-            result.lacksCopies = false;
-        }));
-    }
-
-    /** Gets the bytes back to store them again. If they are lost, only a run from the start can compute them. */
-    private void fetch(Result result) {
-        long nowNs = world.nanoClock().getAsLong();
-        if (result.fetching == null) {
-            result.fetchedSinceNs = nowNs;
-            result.fetching = world.blobs().get(Objects.requireNonNull(result.blob));
-            var _ = result.fetching.thenRun(() -> driver.post(() -> {}));
+            chunk.store(world, driver);
         }
-        if (result.fetching.state() == Future.State.SUCCESS) {
-            result.content = result.fetching.resultNow();
-            result.fetching = null;
-            offeredBytes += result.bytes();
-            store(result, result.content);
-        } else if ((result.fetching.isDone() || nowNs - result.fetchedSinceNs > MOST_FETCH_NS)
-                && nowNs - reportedNs >= RETRY_NS) {
-            reportedNs = nowNs;
-            world.network().toCoordinator(new Report.CheckpointLost(shard, incarnation).toPacket());
-        }
+        offeredBytes += result.bytes();
     }
 }

@@ -156,6 +156,10 @@ public final class Shard {
         return replays.sources();
     }
 
+    public void kept(List<BlobRef> chunks) {
+        parts.results.kept(chunks);
+    }
+
     public void storeAgain(List<BlobRef> blobs) {
         parts.results.storeAgain(blobs);
     }
@@ -199,7 +203,7 @@ public final class Shard {
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.unsaved() > 0;
+        return parts.links.hasTimers() || parts.results.hasTimers();
     }
 
     public boolean isCheckpointDue() {
@@ -299,9 +303,9 @@ public final class Shard {
         parts.tasks.setLacksRoom(lacksRoom);
     }
 
-    /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
-    public boolean hasTooManyTasks() {
-        return parts.tasks.isCrowded();
+    /** Says whether its objects must wait for their tasks or for the storing of their results, which needs no commit. */
+    public boolean isCrowded() {
+        return parts.isCrowded();
     }
 
     public boolean isEmpty() {
@@ -368,7 +372,7 @@ public final class Shard {
 
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
-        return OutcomeReporter.of(parts.index, parts.population);
+        return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
     }
 
     public ObjectSummary glance(Map<String, Double> coresByObject) {

@@ -85,7 +85,7 @@ final class ShardParts {
                 population::taskThrew,
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
-        services = new Services(population, tasks, results::add);
+        services = new Services(population, tasks, results);
         stalls = new StallFinder(index, population, this::passOn);
     }
 
@@ -99,6 +99,11 @@ final class ShardParts {
 
     boolean hasAwakeObjects() {
         return population.awake() > 0;
+    }
+
+    /** Says whether its objects must wait for some of their tasks to finish, or for chunks of their results to be stored. */
+    boolean isCrowded() {
+        return tasks.isCrowded() || results.isCrowded();
     }
 
     private @Nullable Traced latestObject() {

@@ -186,7 +186,7 @@ final class Slices {
         parts.tracer.sample(nowNs);
         long leftNs = sliceEndNs - nowNs;
         return leftNs <= 0
-                || (!inTasks && parts.tasks.isCrowded())
+                || (!inTasks && parts.isCrowded())
                 || (leftNs < MOST_GIVEN_UP * parts.world.tuning().sliceNs() && parts.driver.isHurried());
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.ports.ChunkedBlob;
 import idem.engine.snapshot.Paging;
 
 /**
@@ -38,6 +39,11 @@ public record Tuning(
 
     public Tuning withBriefTurnNs(long ns) {
         return new Tuning(sliceNs, ns, pollQuantum, queueBytes, roundTrips, eagerInterims, paging);
+    }
+
+    /** Returns the size at which a result is cut as it is appended to, which is smaller in a small heap. */
+    public int chunkBytes() {
+        return Math.clamp(queueBytes, 1, ChunkedBlob.CHUNK_BYTES);
     }
 
     /** Returns how long one shard may keep others waiting that share its worker. */

@@ -27,6 +27,7 @@ import idem.engine.trace.RunTrace;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -296,7 +297,14 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
-    /** Fetches a result, an outcome or a program's jar, and checks it against its hash. */
+    /** Fetches a result that fits in the heap. */
+    public byte[] fetch(SavedResult result) {
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(result.size()));
+        result.chunks().forEach(chunk -> content.put(fetch(chunk)));
+        return content.array();
+    }
+
+    /** Fetches a result's chunk, an outcome or a program's jar, and checks it against its hash. */
     public byte[] fetch(BlobRef blob) {
         if (line.directory().known().isEmpty()) {
             status();

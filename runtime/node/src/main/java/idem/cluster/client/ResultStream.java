@@ -26,11 +26,10 @@ final class ResultStream {
             if (news.status().unconfirmed().contains(result.name())) {
                 continue;
             }
-            String before =
-                    hashesByName.putIfAbsent(result.name(), result.blob().sha256());
+            String before = hashesByName.putIfAbsent(result.name(), result.sha256());
             if (before == null) {
                 onResult.accept(result);
-            } else if (!before.equals(result.blob().sha256())) {
+            } else if (!before.equals(result.sha256())) {
                 throw new ClusterException("run " + identity + " has saved " + result.name()
                         + " again with other bytes; the program or a machine is not deterministic");
             }

@@ -155,9 +155,7 @@ final class DamageTrial implements AutoCloseable {
         Map<String, String> results = new TreeMap<>();
         for (RunStatus run : client.status().runs()) {
             for (SavedResult result : client.results(run.id())) {
-                results.put(
-                        run.id() + "/" + result.name(),
-                        new String(client.fetch(result.blob()), StandardCharsets.UTF_8));
+                results.put(run.id() + "/" + result.name(), new String(client.fetch(result), StandardCharsets.UTF_8));
             }
         }
         return results;

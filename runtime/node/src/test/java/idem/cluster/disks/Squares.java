@@ -74,7 +74,7 @@ final class Squares {
                 .containsExactlyElementsOf(
                         IntStream.range(0, RESULTS).mapToObj(i -> "square-" + i).toList());
         for (int i = 0; i < RESULTS; i++) {
-            assertThat(client.fetch(results.get(i).blob())).asString().isEqualTo(run + ": " + i * i);
+            assertThat(client.fetch(results.get(i))).asString().isEqualTo(run + ": " + i * i);
         }
     }
 

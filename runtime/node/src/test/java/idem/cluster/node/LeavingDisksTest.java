@@ -367,7 +367,7 @@ class LeavingDisksTest {
     }
 
     static Path copyOf(SavedResult result, InProcessCluster cluster, Address node) {
-        return cluster.data(node).resolve("blobs/copies").resolve(result.blob().sha256());
+        return cluster.data(node).resolve("blobs/copies").resolve(result.sha256());
     }
 
     private static Address diskWithTheOnlyCopy(InProcessCluster cluster, RunListing known) throws IOException {

@@ -247,14 +247,13 @@ class LostGroupTest {
     private static Map<String, String> fetchAll(InProcessCluster cluster, long run) {
         return cluster.client.results(run).stream()
                 .collect(Collectors.toMap(
-                        SavedResult::name,
-                        result -> new String(cluster.client.fetch(result.blob()), StandardCharsets.UTF_8)));
+                        SavedResult::name, result -> new String(cluster.client.fetch(result), StandardCharsets.UTF_8)));
     }
 
     /** Lists the nodes that hold every result of the first run. */
     private static List<Address> holders(InProcessCluster cluster) {
         List<String> hashes = cluster.client.results(1).stream()
-                .map(result -> result.blob().sha256())
+                .map(result -> result.sha256())
                 .toList();
         return cluster.addresses().stream()
                 .filter(node -> contentsOf(cluster, node).copies().containsAll(hashes))

@@ -142,7 +142,7 @@ class MemoryGuardTest {
             }
             RunStatus after = client.watch(harmless, 1, Duration.ofSeconds(2)).status();
             assertThat(after.phase()).as(after.error()).isEqualTo(Phase.RUNNING);
-            assertThat(client.fetch(client.results(harmless).getFirst().blob()))
+            assertThat(client.fetch(client.results(harmless).getFirst()))
                     .asString()
                     .isEqualTo("yes");
             assertThat(client.status().live()).map(NodeRecord::node).containsExactly(0);

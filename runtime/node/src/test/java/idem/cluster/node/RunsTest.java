@@ -197,7 +197,7 @@ class RunsTest {
             long value = 1;
             for (SavedResult result : results) {
                 value = Steps.next(value);
-                assertThat(cluster.client.fetch(result.blob())).asString().isEqualTo(Long.toString(value));
+                assertThat(cluster.client.fetch(result)).asString().isEqualTo(Long.toString(value));
             }
         }
     }
@@ -266,7 +266,7 @@ class RunsTest {
             cluster.client.await(run, given::add, status -> {
                 if (status.phase() == Phase.RUNNING && !given.isEmpty()) {
                     SavedResult first = given.getFirst();
-                    List<SavedResult> reordered = List.of(new SavedResult("other", first.blob()), first);
+                    List<SavedResult> reordered = List.of(new SavedResult("other", first.firstChunk()), first);
                     RunState end = RunState.stopped(Phase.CANCELLED, reordered, null, "");
                     restore(cluster, backup, new Request.Submit(status.identity(), status.origin(), end));
                 }
@@ -291,7 +291,7 @@ class RunsTest {
         List<SavedResult> results = new ArrayList<>();
         RunStatus end = cluster.client.await(run, results::add, _ -> {});
         assertThat(end.phase()).as(end.error()).isEqualTo(Phase.FINISHED);
-        assertThat(cluster.client.fetch(results.getFirst().blob())).asString().isEqualTo("128");
+        assertThat(cluster.client.fetch(results.getFirst())).asString().isEqualTo("128");
     }
 
     static long submit(InProcessCluster cluster, Class<? extends Program> program) {

@@ -18,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +47,7 @@ class SavedCopiesTest {
                 cluster.client.remove(node.getFirst());
                 cluster.awaitSettled(8 - disk);
             }
-            assertThat(cluster.client.fetch(
-                            cluster.client.results(first).getFirst().blob()))
+            assertThat(cluster.client.fetch(cluster.client.results(first).getFirst()))
                     .isEqualTo(CONTENT);
         }
     }
@@ -83,8 +83,7 @@ class SavedCopiesTest {
             long run = save(cluster, "run", 0, 1, 2);
             restartWithFlippedBits(cluster, "identity");
 
-            assertThat(cluster.client.fetch(
-                            cluster.client.results(run).getFirst().blob()))
+            assertThat(cluster.client.fetch(cluster.client.results(run).getFirst()))
                     .isEqualTo(CONTENT);
             assertThat(cluster.client.status().nodes()).hasSize(3);
         }
@@ -95,12 +94,16 @@ class SavedCopiesTest {
         try (var cluster = new InProcessCluster(root, 3)) {
             plant(cluster, 0, 1);
             long run = save(cluster, "run", 0, 1);
-            BlobRef blob = cluster.client.results(run).getFirst().blob();
+            BlobRef blob = cluster.client.results(run).getFirst().firstChunk();
             restartWithFlippedBits(cluster, "identity*");
 
             assertThat(cluster.client.fetch(blob)).isEqualTo(CONTENT);
-            InProcessCluster.await(() ->
-                    cluster.client.results(run).getFirst().blob().holders().containsAll(List.of(3, 4, 5)));
+            InProcessCluster.await(() -> cluster.client
+                    .results(run)
+                    .getFirst()
+                    .firstChunk()
+                    .holders()
+                    .containsAll(List.of(3, 4, 5)));
         }
     }
 
@@ -148,7 +151,8 @@ class SavedCopiesTest {
                 List.of(new SavedResult("result", blob)),
                 RunTrace.EMPTY,
                 null,
-                "");
+                "",
+                Map.of());
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;

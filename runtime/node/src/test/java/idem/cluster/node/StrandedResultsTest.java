@@ -287,7 +287,7 @@ class StrandedResultsTest {
     private static void store(InProcessCluster cluster, Address node, String identity) throws IOException {
         Files.write(LeavingDisksTest.copyOf(LAST, cluster, node), CONTENT);
         new ResultIndex(DataFolder.indexIn(cluster.data(node)))
-                .label(new ResultLabel(1, identity, LAST.name()), LAST.blob());
+                .label(new ResultLabel(1, identity, LAST.name()), LAST.firstChunk());
     }
 
     /** Returns once the founder's mark is past all that had been committed before. */
@@ -329,7 +329,7 @@ class StrandedResultsTest {
                 .hasSize(4)
                 .last()
                 .matches(last -> last.name().equals(LAST.name()));
-        assertThat(cluster.client.fetch(results.getLast().blob())).isEqualTo(CONTENT);
+        assertThat(cluster.client.fetch(results.getLast())).isEqualTo(CONTENT);
         assertThat(cluster.client.status().runs()).extracting(RunStatus::phase).containsExactly(phase);
         assertThat(cluster.client.status().behind()).isEmpty();
     }

@@ -67,7 +67,7 @@ class TrueRecoveryTest {
             InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
             String identity = cluster.client.status().runs().getFirst().identity();
             List<SavedResult> results = new ArrayList<>(cluster.client.results(run));
-            results.add(new SavedResult("later", results.getFirst().blob()));
+            results.add(new SavedResult("later", results.getFirst().firstChunk()));
             var cancelled = new RunListing.Stop(Phase.CANCELLED, null, "", results.size());
             Address survivor = cluster.newAddress();
             Node.format(cluster.config, survivor, cluster.data(survivor));
@@ -92,7 +92,7 @@ class TrueRecoveryTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
             InProcessCluster.await(() -> cluster.client.results(run).size() == 3);
-            BlobRef kept = cluster.client.results(run).getFirst().blob();
+            BlobRef kept = cluster.client.results(run).getFirst().firstChunk();
             startDiskThatKnowsItFinished(cluster, run, 5_000, kept);
             var end = CompletableFuture.supplyAsync(
                     () -> cluster.client.await(run, _ -> {}, _ -> {}), Thread.ofVirtual()::start);

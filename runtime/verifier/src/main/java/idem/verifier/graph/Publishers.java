@@ -6,12 +6,17 @@ import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The rule that each result name has one publisher, held by one object. Patterns are indexed by what precedes their
- * star, and compared only where one such prefix starts another, so a publisher for each of many objects stays cheap.
+ * The rule that each result name has one publisher, held by one object, and is no other result's folder. Patterns are indexed by
+ * what precedes their first star, and compared only where one such prefix starts another, so a publisher for each of many objects stays cheap.
  */
 public final class Publishers {
     private final List<Claim> claims = new ArrayList<>();
@@ -23,18 +28,6 @@ public final class Publishers {
     private record Claim(Node holder, int publisher, String pattern, String prefix) {
         boolean isExact() {
             return prefix.length() == pattern.length();
-        }
-
-        /** With a star in both, a long enough name can have both prefixes and both suffixes, if they agree. */
-        boolean overlaps(Claim starred) {
-            if (isExact()) {
-                return WiredPublisher.matches(starred.pattern, pattern);
-            }
-            return suffix().endsWith(starred.suffix()) || starred.suffix().endsWith(suffix());
-        }
-
-        private String suffix() {
-            return pattern.substring(prefix.length() + 1);
         }
     }
 
@@ -56,12 +49,12 @@ public final class Publishers {
             }
         }
         publishers.claims.forEach(publishers::compareWithStarred);
+        publishers.compareFolders();
         return publishers.refusals;
     }
 
     private void claim(Node holder, int publisher, String pattern) {
-        int star = pattern.indexOf('*');
-        Claim claim = new Claim(holder, publisher, pattern, star < 0 ? pattern : pattern.substring(0, star));
+        Claim claim = new Claim(holder, publisher, pattern, prefixOf(pattern));
         claims.add(claim);
         if (!claim.isExact()) {
             starredByPrefix
@@ -83,7 +76,7 @@ public final class Publishers {
                 if (mutual && other.publisher >= claim.publisher) {
                     break;
                 }
-                if (other.publisher != claim.publisher && claim.overlaps(other)) {
+                if (other.publisher != claim.publisher && WiredPublisher.overlap(claim.pattern, other.pattern)) {
                     refuse(other.holder, other.pattern, claim.holder, claim.pattern);
                     return;
                 }
@@ -91,14 +84,50 @@ public final class Publishers {
         }
     }
 
+    /** Folders are far fewer than patterns, and the patterns that could name one are found by their prefixes. */
+    private void compareFolders() {
+        Map<String, Claim> byFolder = new LinkedHashMap<>();
+        NavigableMap<String, List<Claim>> byPrefix = new TreeMap<>();
+        for (Claim claim : claims) {
+            byPrefix.computeIfAbsent(claim.prefix, _ -> new ArrayList<>()).add(claim);
+            for (int end = claim.pattern.indexOf('/'); end >= 0; end = claim.pattern.indexOf('/', end + 1)) {
+                byFolder.putIfAbsent(claim.pattern.substring(0, end), claim);
+            }
+        }
+        byFolder.forEach((folder, inside) -> {
+            String prefix = prefixOf(folder);
+            Stream.concat(
+                            IntStream.range(0, prefix.length())
+                                    .mapToObj(length -> byPrefix.getOrDefault(prefix.substring(0, length), List.of())),
+                            byPrefix.subMap(prefix, prefix + Character.MAX_VALUE).values().stream())
+                    .flatMap(List::stream)
+                    .filter(file -> WiredPublisher.overlap(file.pattern, folder))
+                    .findFirst()
+                    .ifPresent(file -> refusals.add(new Refusal(
+                            RefusalCode.SHARED_RESULT,
+                            inside.holder.location(),
+                            "a result that matches " + file.pattern + " could have the name of a folder of "
+                                    + inside.pattern,
+                            List.of(given(file.holder, file.pattern), given(inside.holder, inside.pattern)),
+                            "give the files an ending that no folder has, such as .csv")));
+        });
+    }
+
+    private static String prefixOf(String pattern) {
+        int star = pattern.indexOf('*');
+        return star < 0 ? pattern : pattern.substring(0, star);
+    }
+
+    private static String given(Node holder, String patterns) {
+        return holder.name() + " is given a publisher of " + patterns + " at " + holder.location();
+    }
+
     private void refuse(Node first, String firstPattern, Node second, String secondPattern) {
         refusals.add(new Refusal(
                 RefusalCode.SHARED_RESULT,
                 second.location(),
                 "both " + first.name() + " and " + second.name() + " could publish the same result",
-                List.of(
-                        first.name() + " is given a publisher of " + firstPattern + " at " + first.location(),
-                        second.name() + " is given a publisher of " + secondPattern + " at " + second.location()),
+                List.of(given(first, firstPattern), given(second, secondPattern)),
                 "hand each publisher to one object, with patterns that match no name of another's"));
     }
 }

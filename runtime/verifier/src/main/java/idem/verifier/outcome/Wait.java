@@ -4,7 +4,8 @@ import idem.verifier.stored.Tag;
 import java.util.Locale;
 
 /**
- * An object that had work left when nothing could move: it was in the middle of a method, or had requests queued.
+ * An object that had work left when nothing could move: it was in the middle of a method, had requests queued, or had
+ * appended to a result that it had not published.
  *
  * @param id if negative, it stands for so many objects that are not listed
  * @param location the innermost line of program code, as {@code Book.java:12}, or empty between requests
@@ -27,6 +28,11 @@ public record Wait(
     /** Describes a selective object that named no sender, or an id that is no object's, but has requests queued. */
     public static String nobody() {
         return "nobody, with requests unserved";
+    }
+
+    /** Describes an object that has appended to results and not published them, by the first of their names. */
+    public static String unpublished(String result) {
+        return "its own call to publish " + result + ", to which it has appended";
     }
 
     static Wait ofRest(long count) {

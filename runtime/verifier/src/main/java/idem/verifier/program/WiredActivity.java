@@ -22,6 +22,9 @@ public abstract class WiredActivity extends Activity {
     /** Publishes a result whose name is known to be well formed and the publisher's own. */
     public abstract void publish(String name, byte[] content);
 
+    /** Adds to a result that is yet to be published, whose name is likewise known to be good. */
+    public abstract void append(String name, byte[] piece);
+
     /** Waits for the result of one of the wiring's requests. */
     public abstract @Nullable Object await(WiringFuture<?> future);
 }

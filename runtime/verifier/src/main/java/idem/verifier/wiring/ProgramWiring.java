@@ -126,8 +126,8 @@ final class ProgramWiring extends Anonymous implements Wiring {
                 findings.refuseHere(
                         RefusalCode.BAD_WIRING,
                         "\"" + pattern + "\" is not a pattern of result names",
-                        "use up to 200 ASCII letters, digits, dots, dashes and underscores, no leading dot, and at most"
-                                + " one *");
+                        "use up to 200 ASCII letters, digits, dots, dashes, underscores and equals signs, with / after each"
+                                + " folder; the name of a file or folder has no leading dot, and at most one *");
             }
         }
         return publisher;

@@ -71,6 +71,11 @@ final class WiringActivity extends WiredActivity {
     }
 
     @Override
+    public void append(String name, byte[] piece) {
+        publish(name, piece);
+    }
+
+    @Override
     public void publish(String name, byte[] content) {
         throw refuse("the wiring publishes " + name, "hand the publisher to an object, and send that object a request");
     }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PublishersTest {
     @Test
@@ -22,6 +24,29 @@ class PublishersTest {
                         .hasSize(shared ? 1 : 0);
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "*/a, b/*, could publish the same",
+        "x/a*, x/*b, could publish the same",
+        "out, out/*, the name of a folder",
+        "*, out/a, the name of a folder",
+        "year=1, year=*/a, the name of a folder",
+        "a/*.csv, a/*/b, the name of a folder"
+    })
+    void noResultMayBeAnothersFileOrFolder(String first, String second, String problem) {
+        assertThat(Publishers.conflicts(List.of(holder(first), holder(second))))
+                .singleElement()
+                .satisfies(refusal -> assertThat(refusal.problem()).contains(problem));
+    }
+
+    @Test
+    void aStarStaysWithinItsFolder() {
+        assertThat(Publishers.conflicts(
+                        List.of(holder("*.csv"), holder("out/*.csv"), holder("out/x/*"), holder("out/y/*"))))
+                .isEmpty();
+        assertThat(List.of("a//b", "/a", "a/", "a/.b", "a/../b", "a/**")).noneMatch(WiredPublisher::isWellFormed);
     }
 
     @Test

@@ -78,8 +78,7 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
     Reply.Watched heard(long askedMs, Reply.Watched answer) {
         RunStatus status = answer.status();
         List<Result> results = answer.results().stream()
-                .map(saved ->
-                        new Result(saved.name().intern(), saved.blob().sha256().intern()))
+                .map(saved -> new Result(saved.name().intern(), saved.sha256().intern()))
                 .toList();
         logbook.add(new Observation.Listed(
                 askedMs, logbook.nowMs(), status.id(), status.phase(), status.error(), status.recoveries(), results));
@@ -97,7 +96,7 @@ record Witness(ClusterClient client, Logbook logbook) implements AutoCloseable {
 
     void fetch(long run, SavedResult saved) {
         try {
-            Result result = new Result(saved.name(), sha256(client.fetch(saved.blob())));
+            Result result = new Result(saved.name(), sha256(client.fetch(saved)));
             logbook.add(new Observation.Fetched(logbook.nowMs(), run, result));
         } catch (ClusterException e) {
             if (!(e.getCause() instanceof BlobGoneException)) {

@@ -75,10 +75,8 @@ record LostGroup(Site site, Copies copies, List<Logbook> records) {
         }
         return findings.runs().stream()
                 .flatMap(run -> run.listing().results().stream()
-                        .filter(result -> !result.blob().holders().isEmpty())
-                        .map(result -> new Saved(
-                                run.listing().number(),
-                                new Result(result.name(), result.blob().sha256()))))
+                        .filter(result -> !result.isMissing())
+                        .map(result -> new Saved(run.listing().number(), new Result(result.name(), result.sha256()))))
                 .collect(Collectors.toSet());
     }
 
@@ -92,7 +90,7 @@ record LostGroup(Site site, Copies copies, List<Logbook> records) {
             client.leaveDoubtsToCaller();
             for (RunStatus run : client.status().runs()) {
                 for (SavedResult result : client.results(run.id())) {
-                    if (!result.blob().holders().isEmpty()) {
+                    if (!result.isMissing()) {
                         fetched.add(fetch(client, run.id(), result));
                     }
                 }
@@ -104,7 +102,7 @@ record LostGroup(Site site, Copies copies, List<Logbook> records) {
 
     private static Saved fetch(ClusterClient client, long run, SavedResult result) throws IOException {
         try {
-            return new Saved(run, new Result(result.name(), Sha256.of(client.fetch(result.blob()))));
+            return new Saved(run, new Result(result.name(), Sha256.of(client.fetch(result))));
         } catch (ClusterException e) {
             throw new IOException(result.name() + " of run " + run + " could not be fetched: " + e.getMessage(), e);
         }

@@ -77,10 +77,13 @@ public final class LoopbackServer implements AutoCloseable {
                 headers.set("Content-Disposition", "attachment");
             }
             boolean bodiless =
-                    response.body().length == 0 || exchange.getRequestMethod().equals("HEAD");
-            exchange.sendResponseHeaders(response.status(), bodiless ? -1 : response.body().length);
+                    response.length() == 0 || exchange.getRequestMethod().equals("HEAD");
+            exchange.sendResponseHeaders(response.status(), bodiless ? -1 : response.length());
             if (!bodiless) {
                 exchange.getResponseBody().write(response.body());
+                for (byte[] piece : response.rest()) {
+                    exchange.getResponseBody().write(piece);
+                }
             }
         }
     }

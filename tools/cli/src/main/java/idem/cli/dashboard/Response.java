@@ -5,12 +5,17 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 
-/** An answer over HTTP. */
+/** An answer over HTTP. The {@code rest} of a long body is fetched as it is sent, and counts towards the {@code length}. */
 @SuppressWarnings("ArrayRecordComponent") // It is only ever written out.
-public record Response(int status, String type, byte[] body) {
+public record Response(int status, String type, long length, byte[] body, Iterable<byte[]> rest) {
     static final String DOWNLOAD = "application/octet-stream";
+
+    private Response(int status, String type, byte[] body) {
+        this(status, type, body.length, body, List.of());
+    }
 
     public static Response text(int status, String text) {
         return new Response(status, "text/plain; charset=utf-8", (text + "\n").getBytes(StandardCharsets.UTF_8));
@@ -27,7 +32,7 @@ public record Response(int status, String type, byte[] body) {
 
     /** Returns the same content, with the status of one that would mislead. */
     public Response inDoubt() {
-        return new Response(HttpURLConnection.HTTP_CONFLICT, type, body);
+        return new Response(HttpURLConnection.HTTP_CONFLICT, type, length, body, rest);
     }
 
     public static Response ok(String type, String text) {
@@ -35,8 +40,8 @@ public record Response(int status, String type, byte[] body) {
     }
 
     /** Has the browser save the bytes. A program wrote them, so they must never be shown as a page of this origin. */
-    public static Response download(byte[] content) {
-        return new Response(HttpURLConnection.HTTP_OK, DOWNLOAD, content);
+    public static Response download(long length, byte[] start, Iterable<byte[]> rest) {
+        return new Response(HttpURLConnection.HTTP_OK, DOWNLOAD, length, start, rest);
     }
 
     /** Returns one of the page's own files. */

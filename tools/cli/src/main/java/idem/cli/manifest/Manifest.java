@@ -30,7 +30,7 @@ public record Manifest(
     public static Manifest of(
             String identity, Origin origin, InputHashes inputs, List<SavedResult> saved, @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
-        saved.forEach(result -> results.put(result.name(), result.blob().sha256()));
+        saved.forEach(result -> results.put(result.name(), result.sha256()));
         return new Manifest(
                 identity,
                 new Provenance(

@@ -31,8 +31,8 @@ public record ResultsReport(
                 .map(result -> String.format(
                         Locale.ROOT,
                         "%s %,13d  %s%s%n",
-                        result.blob().sha256(),
-                        result.blob().size(),
+                        result.sha256(),
+                        result.size(),
                         Table.printable(result.name()),
                         remarks.containsKey(result.name()) ? "  (" + remarks.get(result.name()) + ")" : ""))
                 .collect(Collectors.joining());
@@ -87,10 +87,7 @@ public record ResultsReport(
     }
 
     public static Json describe(SavedResult result) {
-        return new Json()
-                .put("name", result.name())
-                .put("bytes", result.blob().size())
-                .put("sha256", result.blob().sha256());
+        return new Json().put("name", result.name()).put("bytes", result.size()).put("sha256", result.sha256());
     }
 
     private int count(String remark) {

@@ -1,0 +1,127 @@
+package idem.cli;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+
+/**
+ * A file that gets its name only once it is whole and synced, wherever the process ends. Until then it has one that begins with a dot.
+ * The name outlives a power cut once {@link #syncFolder} has returned.
+ */
+final class DraftFile implements AutoCloseable {
+    private static final String PREFIX = ".idem-";
+    private static final String SUFFIX = ".part";
+
+    /** The JDK copies all of a write outside the heap, and keeps that memory. */
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Path path;
+    private final FileChannel channel;
+    private final OutputStream out;
+    private boolean outlivesClose;
+
+    private DraftFile(Path path, FileChannel channel, boolean outlivesClose) {
+        this.path = path;
+        this.channel = channel;
+        this.outlivesClose = outlivesClose;
+        out = new BufferedOutputStream(Channels.newOutputStream(channel));
+    }
+
+    /** Begins a draft that goes when it is closed, or when the process exits. */
+    static DraftFile in(Path folder) throws IOException {
+        Path path = folder.resolve(PREFIX + UUID.randomUUID() + SUFFIX);
+        path.toFile().deleteOnExit();
+        return new DraftFile(path, FileChannel.open(path, CREATE_NEW, WRITE), false);
+    }
+
+    /** Opens a draft that stays until it has been given its name, with whatever an earlier process wrote under the same key. */
+    static DraftFile resumable(Path folder, String key) throws IOException {
+        Path path = folder.resolve(PREFIX + key + SUFFIX);
+        FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new FileSystemException(path.toString(), null, "another process is fetching it");
+        }
+        return new DraftFile(path, channel, true);
+    }
+
+    /** Says whether a file's name is that of a draft, such as a process that was killed may have left. */
+    static boolean isDraft(String name) {
+        return name.startsWith(PREFIX) && name.endsWith(SUFFIX);
+    }
+
+    /** Syncs the names in a folder. One that may be written but not read can't be opened for that. */
+    static void syncFolder(Path folder) throws IOException {
+        if (Files.isReadable(folder)) {
+            try (FileChannel channel = FileChannel.open(folder)) {
+                channel.force(true);
+            }
+        }
+    }
+
+    /** Reads the next bytes that an earlier process left, or as many as there are. */
+    byte[] read(int length) throws IOException {
+        return Channels.newInputStream(channel).readNBytes(length);
+    }
+
+    /** Drops all that follows a position, and writes on from there. */
+    void keepOnly(long length) throws IOException {
+        channel.truncate(length).position(length);
+    }
+
+    void write(byte[] content) throws IOException {
+        for (int done = 0; done < content.length; ) {
+            int length = Math.min(PIECE_BYTES, content.length - done);
+            out.write(content, done, length);
+            done += length;
+        }
+    }
+
+    /** Fails if the name is taken, also by one that this file system does not tell from it. */
+    void name(Path file) throws IOException {
+        sync();
+        outlivesClose = false;
+        try {
+            Files.createLink(file, path);
+        } catch (FileAlreadyExistsException taken) {
+            throw taken;
+        } catch (FileSystemException | UnsupportedOperationException _) {
+            // Some file systems have no links. A move also refuses a name that is taken, but not in one step.
+            Files.move(path, file);
+        }
+    }
+
+    void replace(Path file) throws IOException {
+        sync();
+        Files.move(path, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (channel) {
+ if (outlivesClose) { out.flush(); }
+ if (!outlivesClose || Files.size(path) == 0) {
+                Files.deleteIfExists(path);
+            }
+        }
+    }
+
+    private void sync() throws IOException {
+        out.flush();
+        channel.force(true);
+    }
+}
