@@ -113,8 +113,10 @@ final class DraftFile implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (channel) {
- if (outlivesClose) { out.flush(); }
- if (!outlivesClose || Files.size(path) == 0) {
+            if (outlivesClose) {
+                out.flush();
+            }
+            if (!outlivesClose || Files.size(path) == 0) {
                 Files.deleteIfExists(path);
             }
         }

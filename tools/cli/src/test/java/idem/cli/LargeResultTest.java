@@ -22,11 +22,32 @@ class LargeResultTest {
     void aResultLargerThanANodesHeapIsSavedFetchedAndVerified() throws Exception {
         Path classes = Files.createDirectory(folder.resolve("classes"));
         Path jar = folder.resolve("noise.jar");
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-d", classes.toString(), "../../bench/large-result/Noise.java")).isZero();
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(
+                                null,
+                                null,
+                                null,
+                                "-proc:none",
+                                "-d",
+                                classes.toString(),
+                                "../../bench/large-result/Noise.java"))
+                .isZero();
         Jars.pack(classes, "", jar);
         Path cluster = folder.resolve("cluster");
 
-        succeed("run", jar, "--set", "mib=200", "--nodes", 2, "--heap", "160m", "--keep", cluster, "--out", folder.resolve("run"));
+        succeed(
+                "run",
+                jar,
+                "--set",
+                "mib=200",
+                "--nodes",
+                2,
+                "--heap",
+                "160m",
+                "--keep",
+                cluster,
+                "--out",
+                folder.resolve("run"));
         succeed("verify", jar, "--complete", "--fast", "--out", folder.resolve("run"));
         succeed("reference", jar, "--set", "mib=200", "--fast", "--out", folder.resolve("reference"));
         succeed("results", "--data", cluster, "--out", folder.resolve("offline"));
