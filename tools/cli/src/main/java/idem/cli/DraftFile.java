@@ -80,7 +80,8 @@ final class DraftFile implements AutoCloseable {
 
     /** Drops all that follows a position, and writes on from there. */
     void keepOnly(long length) throws IOException {
-        channel.truncate(length).position(length);
+        out.flush();
+ channel.truncate(length).position(length);
     }
 
     void write(byte[] content) throws IOException {

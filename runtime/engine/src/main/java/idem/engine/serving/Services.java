@@ -54,7 +54,8 @@ public final class Services extends Activity {
 
         void append(long object, String name, byte[] piece);
 
-        void publish(String name, byte[] lastPiece, Ordinal ordinal);
+        /** Takes a result that has been published. */
+ void add(String name, byte[] lastPiece, Ordinal ordinal);
 
         /** Says whether objects must wait for some of that to be stored. */
         boolean isCrowded();
@@ -264,7 +265,7 @@ public final class Services extends Activity {
             throw Misuse.alreadyPublished(name);
         }
         addToHistory(PUBLICATION, name, content);
-        results.publish(name, content, ordinal(object, 0));
+        results.add(name, content, ordinal(object, 0));
         pauseSoonIf(results.isCrowded());
     }
 

@@ -96,7 +96,7 @@ final class Results implements Services.ResultSink {
     }
 
     @Override
-    public void publish(String name, byte[] lastPiece, Ordinal ordinal) {
+    public void add(String name, byte[] lastPiece, Ordinal ordinal) {
         ResultContent content = open.close(ordinal.object(), name, lastPiece);
         published = published.plus(Publications.of(name, content.sha256()));
         queue(name, content, ordinal);
