@@ -81,7 +81,7 @@ final class DraftFile implements AutoCloseable {
     /** Drops all that follows a position, and writes on from there. */
     void keepOnly(long length) throws IOException {
         out.flush();
- channel.truncate(length).position(length);
+        channel.truncate(length).position(length);
     }
 
     void write(byte[] content) throws IOException {

@@ -31,6 +31,9 @@ final class ReplicationCheck {
 
     private static final Duration EVER = Duration.ofMillis(Long.MAX_VALUE);
 
+    /** Gigabytes take long to store, and reading the first of them back would take as long again, so they are allowed more. */
+    private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
     /** If a commit takes longer, the holders are asked again before anybody is told that it may drop its bytes. */
     private static final long STALE_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -123,7 +126,12 @@ final class ReplicationCheck {
         }
 
         CompletableFuture<Void> ask() {
-            ask(blobs.stream().filter(blob -> !named.contains(blob)).toList(), READ_WITHIN);
+            List<BlobRef> fresh =
+                    blobs.stream().filter(blob -> !named.contains(blob)).toList();
+            ask(
+                    fresh,
+                    READ_WITHIN.plusSeconds(
+                            fresh.stream().mapToLong(BlobRef::size).sum() / SLOWEST_BYTES_PER_SECOND));
             ask(
                     blobs.stream()
                             .filter(named::contains)

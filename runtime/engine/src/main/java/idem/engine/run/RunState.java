@@ -25,6 +25,7 @@ import org.pcollections.PMap;
  * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
  * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
  * @param openChunks the chunks of results that are not yet saved, by their hashes
+ * @param input the chunks of the files that its objects read; they stay for a while once it has stopped, for later runs
  */
 public record RunState(
         @Tag(1) Phase phase,
@@ -36,7 +37,8 @@ public record RunState(
         @Tag(7) RunTrace trace,
         @Tag(8) @Nullable BlobRef outcome,
         @Tag(9) String error,
-        @Tag(10) Map<String, BlobRef> openChunks) {
+        @Tag(10) Map<String, BlobRef> openChunks,
+        @Tag(11) List<BlobRef> input) {
 
     /** Ends the error of a run whose replay disagrees with a saved result. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
@@ -53,15 +55,20 @@ public record RunState(
                 RunTrace.EMPTY,
                 null,
                 "",
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     public RunState along(PlacementOrder firstLine) {
-        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error, openChunks);
+        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error, openChunks, input);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
-        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error, openChunks);
+        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error, openChunks, input);
+    }
+
+    public RunState withInput(List<BlobRef> chunks) {
+        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, openChunks, chunks);
     }
 
     public RunState withResults(List<SavedResult> nextResults) {
@@ -73,7 +80,7 @@ public record RunState(
         return with(course, ResultList.of(results).adding(more));
     }
 
-    /** Changes the references to the results, their chunks and the outcome, which must go on naming the same bytes. */
+    /** Changes the references to the results, the outcome and the input, which must go on naming the same bytes. */
     public RunState withSavedBlobs(UnaryOperator<BlobRef> change) {
         List<SavedResult> next =
                 results.stream().map(result -> result.withChunks(change)).toList();
@@ -89,7 +96,8 @@ public record RunState(
                 trace,
                 outcome == null ? null : change.apply(outcome),
                 error,
-                open);
+                open,
+                input.stream().map(change).toList());
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -114,7 +122,8 @@ public record RunState(
                 RunTrace.EMPTY,
                 outcome,
                 error,
-                Map.of());
+                Map.of(),
+                List.of());
     }
 
     /**
@@ -160,6 +169,7 @@ public record RunState(
             blobs.addAll(packs);
             blobs.addAll(openChunks.values());
         }
+        blobs.addAll(input);
         return blobs;
     }
 
@@ -207,11 +217,12 @@ public record RunState(
                     chunk.sha256(), open.getOrDefault(chunk.sha256(), chunk).alsoOn(chunk.holders()));
         }
         open = open.minusAll(removed.stream().map(BlobRef::sha256).toList());
-        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, open);
+        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, open, input);
     }
 
     private RunState with(ExecutionState nextCourse, List<SavedResult> nextResults) {
-        return new RunState(phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error, openChunks);
+        return new RunState(
+                phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error, openChunks, input);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -225,6 +236,7 @@ public record RunState(
                 trace,
                 finalOutcome,
                 why,
-                Map.of());
+                Map.of(),
+                input);
     }
 }

@@ -6,6 +6,7 @@ import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
 import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
 import idem.api.spi.Misuse;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
@@ -55,7 +56,7 @@ public final class Services extends Activity {
         void append(long object, String name, byte[] piece);
 
         /** Takes a result that has been published. */
- void add(String name, byte[] lastPiece, Ordinal ordinal);
+        void add(String name, byte[] lastPiece, Ordinal ordinal);
 
         /** Says whether objects must wait for some of that to be stored. */
         boolean isCrowded();
@@ -160,6 +161,11 @@ public final class Services extends Activity {
                 Arrays.copyOf(words.array(), words.size()));
         pauseSoonIf(tasks.isCrowded());
         return future;
+    }
+
+    @Override
+    public InputReader input() {
+        return population.program().input();
     }
 
     @Override

@@ -152,7 +152,8 @@ class SavedCopiesTest {
                 RunTrace.EMPTY,
                 null,
                 "",
-                Map.of());
+                Map.of(),
+                List.of());
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;
