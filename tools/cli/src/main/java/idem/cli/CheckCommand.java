@@ -3,7 +3,7 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.verifier.program.CheckedProgram;
-import idem.verifier.rewrite.LoopVerdict.Scalar;
+import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.suspension.LoopReport;
 import idem.verifier.suspension.Suspendable;
 import java.util.List;
@@ -61,7 +61,7 @@ final class CheckCommand implements Runnable {
         return "\n  " + loop.method() + " (" + loop.location() + "): "
                 + (loop.verdict() instanceof Scalar scalar
                         ? "scalar, because " + scalar.reason()
-                        : "vectorized, wherever that proves faster");
+                        : "vectorized");
     }
 
     private static Json toJson(LoopReport loop) {

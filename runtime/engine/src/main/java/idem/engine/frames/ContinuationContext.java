@@ -3,6 +3,7 @@ package idem.engine.frames;
 import idem.verifier.outcome.Backtraces;
 import idem.verifier.program.Stacks;
 import idem.verifier.runtime.MachineFailures;
+import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.suspension.FrameHeader;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -50,6 +51,8 @@ public final class ContinuationContext {
     private @Nullable Object calleeResult;
     private @Nullable Throwable calleeFailure;
 
+    private @Nullable Workspace workspace;
+
     ContinuationContext() {}
 
     public static ContinuationContext current() {
@@ -91,6 +94,10 @@ public final class ContinuationContext {
     /** Makes the very next poll ask the yield test. */
     public void pollSoon() {
         fuel = 0;
+    }
+
+    void allowKernels() {
+        workspace = new Workspace();
     }
 
     void nudge() {
@@ -224,6 +231,11 @@ public final class ContinuationContext {
         if (isTestDue()) {
             var _ = refuelAndAsk();
         }
+    }
+
+    /** {@return null unless this thread may run loops in vectors} */
+    public @Nullable Workspace workspace() {
+        return workspace;
     }
 
     /** Precedes a leaf in a method that the JDK or an initializer may have called. */

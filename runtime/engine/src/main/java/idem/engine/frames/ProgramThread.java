@@ -11,6 +11,14 @@ public final class ProgramThread extends Thread {
     }
 
     /**
+     * Lets this thread, which has not started, run loops in vectors. How often a loop polls then depends on the processor and
+     * on when its kernel was compiled, so a simulation that did this could not be replayed from its seed.
+     */
+    public void allowKernels() {
+        strand.allowKernels();
+    }
+
+    /**
      * Makes this thread's next poll ask the yield test. Polls are only counted, and a counted loop or a call of the JDK may
      * put seconds between two of them. Any thread may call it.
      */

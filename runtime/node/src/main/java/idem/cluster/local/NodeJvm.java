@@ -36,10 +36,6 @@ public final class NodeJvm {
             // Only optimized callers use the processor's SHA instructions, and these two are quick to compile.
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.01",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.DigestBase::implCompressMultiBlock0,0.01",
-            // A program's kernel allocates every one of its vectors until it is optimized.
-            "-XX:CompileCommand=CompileThresholdScaling,jdk.incubator.vector.Kernel*::run,0.01",
-            // Only a trial's thread waits for this, and it would otherwise be last in the compiler's queue.
-            "-XX:CompileCommand=BackgroundCompilation,jdk.incubator.vector.KernelOfSum*::run,false",
             // Compiled together with all that they call, these would hold up hotter methods for seconds.
             "-XX:CompileCommand=dontinline,idem.engine.links.Links::*",
             "-XX:CompileCommand=dontinline,idem.engine.shard.Shard::*",

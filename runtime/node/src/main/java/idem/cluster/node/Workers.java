@@ -69,6 +69,7 @@ final class Workers implements AutoCloseable {
                 task -> {
                     var thread = new ProgramThread(task, "worker-" + made.getAndIncrement());
                     thread.setDaemon(true);
+                    thread.allowKernels();
                     onMade.accept(thread);
                     return thread;
                 },

@@ -11,7 +11,8 @@ import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.FailedInitializers;
 import idem.verifier.rewrite.ForEachCall;
-import idem.verifier.rewrite.KernelCall;
+import idem.verifier.vectorizer.LanesCall;
+import idem.verifier.vectorizer.trace.Methods;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SendingLoops;
 import idem.verifier.rewrite.SharedReads;
@@ -105,7 +106,8 @@ public final class CodeCheck {
                 reachability.methods(),
                 reachability.instantiated().keySet(),
                 findings);
-        List<KernelCall> kernelCalls = KernelCall.in(reachability.methods(), hierarchy, findings);
+        var methods = new Methods(hierarchy, reachability.instantiated().keySet());
+        List<LanesCall> lanesCalls = LanesCall.in(reachability.methods(), methods, hierarchy, findings);
 
         reachability.methods().forEach(method -> reached.add(CheckedCode.keyOf(method.owner(), method.node())));
         outline.prune(findings.offenders());
@@ -124,9 +126,9 @@ public final class CodeCheck {
         sharedReads.forEach(SharedReads::share);
         sendingLoops.forEach(ForEachCall::makeLoop);
         // The analyses above must see what the kernels do to their arrays.
-        kernelCalls.stream()
+        lanesCalls.stream()
                 .filter(call -> !findings.offenders().contains(call.caller()))
-                .forEach(KernelCall::link);
+                .forEach(LanesCall::link);
         for (ClassNode type : outline.classes()) {
             rewritten.put(type.name.replace('/', '.'), Rewriter.rewrite(type, hierarchy, libraries));
         }

@@ -32,7 +32,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  *
  * <p>C2 finds these patterns after inlining and folding constants, so an operand that is not a literal may be anything.
  */
-final class OpaqueOperands {
+public final class OpaqueOperands {
     private static final String OPAQUE = Substitutes.RUNTIME + "Opaque";
     private static final int COUNTER_MASK = 0x7fff;
 
@@ -51,7 +51,7 @@ final class OpaqueOperands {
         this.code = code;
     }
 
-    static void addTo(MethodNode method) {
+    public static void addTo(MethodNode method) {
         var operands = new OpaqueOperands(method.instructions);
         AbstractInsnNode[] instructions = method.instructions.toArray();
         for (AbstractInsnNode instruction : instructions) {

@@ -35,7 +35,7 @@ final class FixedMethod {
         return code.size() != size;
     }
 
-    /** Pins the strand while the method runs, since {@link StackCheck} would take its frame for one that can be saved. */
+    /** Pins the context while the method runs, since {@link StackCheck} would take its frame for one that can be saved. */
     static void pin(MethodNode method) {
         InsnList code = method.instructions;
         for (AbstractInsnNode instruction : code.toArray()) {
@@ -55,8 +55,8 @@ final class FixedMethod {
 
     private static InsnList tell(String method) {
         var code = new InsnList();
-        code.add(Instructions.currentStrand());
-        code.add(Instructions.onStrand(method, "()V"));
+        code.add(Instructions.currentContext());
+        code.add(Instructions.onContext(method, "()V"));
         return code;
     }
 }

@@ -56,7 +56,7 @@ final class FrameCode {
         header.add(new InsnNode(Opcodes.DUP));
         header.add(new LdcInsnNode(resumePoint));
         header.add(new LdcInsnNode(headerOf(site)));
-        header.add(Instructions.onStrand("beginFrame", "(Ljava/lang/String;J)V"));
+        header.add(Instructions.onContext("beginFrame", "(Ljava/lang/String;J)V"));
         addSaver(header, operands, locals.subList(0, taken));
         for (; taken < locals.size(); taken += MAX_ARGUMENTS) {
             addSaver(new InsnList(), List.of(), locals.subList(taken, Math.min(taken + MAX_ARGUMENTS, locals.size())));
@@ -112,10 +112,10 @@ final class FrameCode {
         }
         code.add(new VarInsnNode(Opcodes.ALOAD, strandSlot));
         if (value.verified() instanceof String type) {
-            code.add(Instructions.onStrand("loadReference", "()Ljava/lang/Object;"));
+            code.add(Instructions.onContext("loadReference", "()Ljava/lang/Object;"));
             code.add(Boxing.unbox(Type.getObjectType(type), hierarchy));
         } else {
-            code.add(Instructions.onStrand("loadWord", "()J"));
+            code.add(Instructions.onContext("loadWord", "()J"));
             code.add(Boxing.fromWord(value.kind()));
         }
     }
@@ -127,7 +127,7 @@ final class FrameCode {
         String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, kinds);
         var method = new MethodNode(ADDED_METHOD, SAVER + owner.methods.size(), descriptor, null, null);
         InsnList code = method.instructions;
-        code.add(Instructions.currentStrand());
+        code.add(Instructions.currentContext());
         code.add(header);
         int slot = 0;
         for (Value argument : arguments) {
@@ -145,10 +145,10 @@ final class FrameCode {
         code.add(new InsnNode(Opcodes.DUP));
         code.add(new VarInsnNode(kind.getOpcode(Opcodes.ILOAD), slot));
         if (kind.getSort() == Type.OBJECT) {
-            code.add(Instructions.onStrand("saveReference", "(Ljava/lang/Object;)V"));
+            code.add(Instructions.onContext("saveReference", "(Ljava/lang/Object;)V"));
         } else {
             code.add(Boxing.toWord(kind));
-            code.add(Instructions.onStrand("saveWord", "(J)V"));
+            code.add(Instructions.onContext("saveWord", "(J)V"));
         }
     }
 }

@@ -102,7 +102,7 @@ final class Hierarchy {
     Set<String> callbackSignatures() {
         Set<String> supertypes = new HashSet<>();
         program.keySet().forEach(type -> supertypes.addAll(ancestors(type)));
-        // The wiring never runs in the engine, and the engine pins the strand for nextSender.
+        // The wiring never runs in the engine, and the engine pins the context for nextSender.
         supertypes.removeAll(Set.of("idem/api/Program", "idem/api/Selective"));
         supertypes.removeAll(program.keySet());
         Set<String> signatures = new HashSet<>();

@@ -13,7 +13,7 @@ import org.objectweb.asm.tree.TableSwitchInsnNode;
 /** Facts about single instructions. */
 final class Instructions {
     /** The engine's class that the rewritten code calls. */
-    static final String STRAND = "idem/engine/frames/ContinuationContext";
+    static final String CONTEXT = "idem/engine/frames/ContinuationContext";
 
     private Instructions() {}
 
@@ -53,12 +53,12 @@ final class Instructions {
         return found;
     }
 
-    static MethodInsnNode currentStrand() {
-        return new MethodInsnNode(Opcodes.INVOKESTATIC, STRAND, "current", "()L" + STRAND + ";");
+    static MethodInsnNode currentContext() {
+        return new MethodInsnNode(Opcodes.INVOKESTATIC, CONTEXT, "current", "()L" + CONTEXT + ";");
     }
 
-    static MethodInsnNode onStrand(String method, String descriptor) {
-        return new MethodInsnNode(Opcodes.INVOKEVIRTUAL, STRAND, method, descriptor);
+    static MethodInsnNode onContext(String method, String descriptor) {
+        return new MethodInsnNode(Opcodes.INVOKEVIRTUAL, CONTEXT, method, descriptor);
     }
 
     private static List<LabelNode> cases(List<LabelNode> labels, LabelNode otherwise) {

@@ -1,6 +1,6 @@
 package idem.verifier.suspension;
 
-import idem.verifier.rewrite.LoopVerdict;
+import idem.verifier.vectorizer.LoopVerdict;
 
 /**
  * What becomes of one of a program's loops in a node.

@@ -39,17 +39,6 @@ final class Loops {
     record Counter(int slot, int step) {
         private static final int STRETCH = 1 << 18;
 
-        /** {@return code that gives the number of turns, from this one, that end without a poll} The step must be 1. */
-        InsnList turnsBeforePoll() {
-            var code = new InsnList();
-            code.add(new LdcInsnNode(STRETCH / 2 - 1));
-            code.add(new VarInsnNode(Opcodes.ILOAD, slot));
-            code.add(new InsnNode(Opcodes.ISUB));
-            code.add(new LdcInsnNode(STRETCH - 1));
-            code.add(new InsnNode(Opcodes.IAND));
-            return code;
-        }
-
         /** {@return code that jumps unless this turn polls} Loops tend to begin near 0, so that is far from a poll. */
         InsnList skipUnlessDue(LabelNode skip) {
             var code = new InsnList();
@@ -116,15 +105,21 @@ final class Loops {
                 .toList();
     }
 
-    /** {@return a clause that tells a user why a loop has no {@link Counter}, given that it has none} */
-    String whyNotCounted(JumpInsnNode back) {
-        var loop = new BackEdge(code.indexOf(back), code.indexOf(back.label));
-        if (!isInnermost(loop)) {
-            return "it has a loop inside it";
+    /** {@return the code with which a loop loads a counter and the bound that it must stay under, if that calls nothing} */
+    List<AbstractInsnNode> rangeOf(JumpInsnNode back) {
+        List<AbstractInsnNode> range = new ArrayList<>();
+        int operands = 0;
+        AbstractInsnNode at = Instructions.executable(back.label);
+        for (; !(at instanceof MethodInsnNode) && operandsOf(at) >= 0; at = at.getNext()) {
+            operands += 1 - operandsOf(at);
+            range.add(at);
         }
-        return isCounted(loop, _ -> true)
-                ? "it calls a method that may loop, or that needs more of the JDK than plain arithmetic"
-                : "it is not of the form for (int i = a; i < b; i++)";
+        boolean mirrored = at.getOpcode() == Opcodes.SWAP;
+        Set<Integer> exits = mirrored ? Set.of(Opcodes.IF_ICMPLT) : Set.of(Opcodes.IF_ICMPGE, Opcodes.IF_ICMPGT);
+        boolean isExit = (mirrored ? at.getNext() : at) instanceof JumpInsnNode test
+                && exits.contains(test.getOpcode())
+                && code.indexOf(test.label) > code.indexOf(back);
+        return isExit && operands == 2 ? range : List.of();
     }
 
     private static boolean isReachedFromItsTarget(JumpInsnNode jump) {

@@ -60,7 +60,7 @@ final class Plan {
         this.graph = new CallGraph(hierarchy);
         this.oversized = oversized;
         placePolls();
-        vectorized = new VectorizedLoops(graph, checks);
+        vectorized = new VectorizedLoops(hierarchy.classes(), graph.methods(), checks);
         suspendable = graph.closure(
                 method -> canSave(method) && (hasLeaf(method) || !polls(method).isEmpty()),
                 method -> method.callers.stream().filter(this::canSave).toList());

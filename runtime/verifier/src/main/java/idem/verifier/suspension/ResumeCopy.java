@@ -5,8 +5,8 @@ public final class ResumeCopy {
     /** Ends the name of every one. Java can't spell it, and a program's method that has it is refused. */
     public static final String SUFFIX = "-resumed";
 
-    /** Given the strand and a site, it returns its method's result, boxed. */
-    public static final String DESCRIPTOR = "(L" + Instructions.STRAND + ";I)Ljava/lang/Object;";
+    /** Given the context and a site, it returns its method's result, boxed. */
+    public static final String DESCRIPTOR = "(L" + Instructions.CONTEXT + ";I)Ljava/lang/Object;";
 
     private ResumeCopy() {}
 

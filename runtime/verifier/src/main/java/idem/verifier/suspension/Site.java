@@ -1,6 +1,5 @@
 package idem.verifier.suspension;
 
-import idem.verifier.rewrite.SumLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param stack bottom first
  * @param locals only the live ones
  * @param counter for a poll that happens only in some turns of its loop
- * @param sum for such a poll, if a kernel can take its loop's other turns
+ * @param kernel for the poll of a vectorized loop
  */
 record Site(
         int number,
@@ -23,7 +22,7 @@ record Site(
         List<Value> stack,
         List<Value> locals,
         Loops.@Nullable Counter counter,
-        @Nullable SumLoop sum) {
+        @Nullable KernelCall kernel) {
     enum Kind {
         /** Stops in front of the instruction, and resumes there without polling again. */
         POLL,

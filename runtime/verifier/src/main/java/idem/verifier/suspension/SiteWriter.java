@@ -16,14 +16,14 @@ import org.objectweb.asm.tree.VarInsnNode;
  * {@code try}, and simply returns, so no {@code finally} block runs.
  */
 final class SiteWriter {
-    /** The locals that are added above a method's own: the strand, a leaf's operand, then spare ones. */
-    record Slots(int strand) {
+    /** The locals that are added above a method's own: the context, a leaf's operand, then spare ones. */
+    record Slots(int context) {
         int leafOperand() {
-            return strand + 1;
+            return context + 1;
         }
 
         int spare() {
-            return strand + 2;
+            return context + 2;
         }
     }
 
@@ -45,13 +45,15 @@ final class SiteWriter {
         Site site = frame.site();
         AbstractInsnNode at = original[site.instruction()];
         var save = new LabelNode();
+        var poll = new LabelNode();
         var resume = new LabelNode();
         var before = new InsnList();
         method.instructions.add(save);
         if (site.kind() == Site.Kind.POLL) {
             if (site.counter() != null) {
-                before.add(site.counter().skipUnlessDue(nextTurn(site, (JumpInsnNode) at, resume)));
+                before.add(site.counter().skipUnlessDue(nextTurn(site, (JumpInsnNode) at, poll, resume)));
             }
+            before.add(poll);
             before.add(test(doubtful ? "pollInDoubt" : "poll", save));
         } else {
             method.instructions.insert(at, test("suspending", save));
@@ -61,6 +63,9 @@ final class SiteWriter {
             }
         }
         before.add(resume);
+        if (site.kernel() != null && site.counter() == null) {
+            before.add(site.kernel().write(slots, false, poll));
+        }
         if (site.kind() == Site.Kind.LEAF) {
             keepOperand(before);
             method.instructions.add(new VarInsnNode(Opcodes.ALOAD, slots.leafOperand()));
@@ -82,7 +87,7 @@ final class SiteWriter {
         var code = new InsnList();
         code.add(new JumpInsnNode(Opcodes.GOTO, join));
         code.add(landing);
-        code.add(onStrand("calleeOutcome", "()Ljava/lang/Object;"));
+        code.add(onContext("calleeOutcome", "()Ljava/lang/Object;"));
         code.add(Boxing.unbox(resultOf(call), hierarchy));
         code.add(join);
         method.instructions.insert(original[call.instruction()], code);
@@ -124,12 +129,12 @@ final class SiteWriter {
      * {@return where a counted loop goes on from a turn without a poll} If it has a kernel, that is called only as the loop
      * is entered or resumed, and after each poll.
      */
-    private LabelNode nextTurn(Site poll, JumpInsnNode back, LabelNode usual) {
-        if (poll.sum() == null || poll.counter() == null) {
+    private LabelNode nextTurn(Site site, JumpInsnNode back, LabelNode poll, LabelNode usual) {
+        if (site.kernel() == null) {
             return usual;
         }
         var scalar = new LabelNode();
-        InsnList call = poll.sum().call(poll.counter().turnsBeforePoll(), slots.spare(), scalar);
+        InsnList call = site.kernel().write(slots, true, poll);
         call.add(scalar);
         method.instructions.insertBefore(Instructions.executable(back.label), call);
         return scalar;
@@ -139,7 +144,7 @@ final class SiteWriter {
         code.add(new InsnNode(Opcodes.DUP));
         code.add(new VarInsnNode(Opcodes.ASTORE, slots.leafOperand()));
         if (doubtful) {
-            code.add(onStrand("doubt", "()V"));
+            code.add(onContext("doubt", "()V"));
         }
     }
 
@@ -148,15 +153,15 @@ final class SiteWriter {
     }
 
     private InsnList test(String question, LabelNode ifTrue) {
-        InsnList code = onStrand(question, "()Z");
+        InsnList code = onContext(question, "()Z");
         code.add(new JumpInsnNode(Opcodes.IFNE, ifTrue));
         return code;
     }
 
-    private InsnList onStrand(String name, String descriptor) {
+    private InsnList onContext(String name, String descriptor) {
         var code = new InsnList();
-        code.add(new VarInsnNode(Opcodes.ALOAD, slots.strand()));
-        code.add(Instructions.onStrand(name, descriptor));
+        code.add(new VarInsnNode(Opcodes.ALOAD, slots.context()));
+        code.add(Instructions.onContext(name, descriptor));
         return code;
     }
 }

@@ -1,6 +1,5 @@
 package idem.verifier.suspension;
 
-import idem.verifier.rewrite.SumLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +42,7 @@ final class Survey {
                         at,
                         0,
                         plan.counterOf(method, instruction),
-                        plan.vectorized().endingAt(instruction));
+                        plan.vectorized().callAt(instruction));
             }
             if (reachable && instruction instanceof MethodInsnNode call) {
                 addCall(call, at, plan);
@@ -85,11 +84,11 @@ final class Survey {
     }
 
     private void addSite(
-            Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter, @Nullable SumLoop sum) {
+            Site.Kind kind, int at, int consumedSlots, Loops.@Nullable Counter counter, @Nullable KernelCall kernel) {
         List<Value> stack = Value.of(frame.stack.subList(0, frame.stack.size() - consumedSlots));
         List<Value> locals = Value.of(frame.locals);
         locals.removeIf(local -> !liveness.isLiveBefore(at, local.slot()));
-        sites.add(new Site(sites.size(), kind, at, line, stack, locals, counter, sum));
+        sites.add(new Site(sites.size(), kind, at, line, stack, locals, counter, kernel));
         for (List<Value> values : List.of(stack, locals)) {
             for (Value value : values) {
                 if (value.verified() instanceof Label unconstructed) {

@@ -22,7 +22,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Rewrites a checked program so that its frames can be suspended by the engine's {@code Strand}. Classes become public and gain
+ * Rewrites a checked program so that its frames can be suspended by the engine's {@code ContinuationContext}. Classes become public and gain
  * private static methods; their fields, supertypes and existing signatures stay as they were.
  *
  * <p>A method that would pass the JVM's limit of 64 KiB is left unable to suspend, unless it may have to wait.

@@ -55,8 +55,8 @@ final class SuspendableMethod {
         frames.forEach(writer::write);
         writer.removeUnsavable(survey);
         var entry = new InsnList();
-        entry.add(Instructions.currentStrand());
-        entry.add(new VarInsnNode(Opcodes.ASTORE, slots.strand()));
+        entry.add(Instructions.currentContext());
+        entry.add(new VarInsnNode(Opcodes.ASTORE, slots.context()));
         method.code.instructions.insert(entry);
     }
 
@@ -70,14 +70,14 @@ final class SuspendableMethod {
             LabelNode inFront = writer.write(frame);
             cases[site.number()] = new LabelNode();
             loaders.add(cases[site.number()]);
-            loaders.add(frame.load(slots.strand(), hierarchy));
+            loaders.add(frame.load(slots.context(), hierarchy));
             loaders.add(new JumpInsnNode(Opcodes.GOTO, landing != null ? landing : inFront));
         }
         writer.removeUnsavable(survey);
         writer.boxResults(Type.getReturnType(method.code.desc));
         var entry = new InsnList();
         entry.add(new VarInsnNode(Opcodes.ALOAD, 0));
-        entry.add(new VarInsnNode(Opcodes.ASTORE, slots.strand()));
+        entry.add(new VarInsnNode(Opcodes.ASTORE, slots.context()));
         entry.add(new VarInsnNode(Opcodes.ILOAD, 1));
         entry.add(new TableSwitchInsnNode(0, cases.length - 1, cases[0], cases));
         entry.add(loaders);

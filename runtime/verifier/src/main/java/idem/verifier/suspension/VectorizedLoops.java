@@ -1,87 +1,113 @@
 package idem.verifier.suspension;
 
+
 import idem.verifier.classes.Method;
-import idem.verifier.rewrite.LoopVerdict;
-import idem.verifier.rewrite.LoopVerdict.Scalar;
-import idem.verifier.rewrite.SumLoop;
+import idem.verifier.vectorizer.LoopVerdict;
+import idem.verifier.vectorizer.LoopVerdict.Scalar;
+import idem.verifier.vectorizer.LoopVerdict.Vectorized;
+import idem.verifier.vectorizer.trace.Methods;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 
-/**
- * Chooses the counted loops in which a kernel may take the turns between two polls. Such a loop polls at the same values
- * of its counter as without a kernel, and saves the same frame, so nothing shows whether a kernel ran or how wide it was.
- */
+/** Has the loop compiler judge each of a program's loops. It reads code that has had all other rewrites, and so sees their guards. */
 final class VectorizedLoops {
     /** These keep the calls of kernels from taking a method over the JVM's limit. */
     private static final int MOST_INSTRUCTIONS = 3000;
 
-    private static final int MOST_LOOPS = 16;
+    private static final int MOST_LOOPS = 24;
+    private static final int MOST_VARIABLES = 100;
 
-    private final CallGraph graph;
-    private final Map<AbstractInsnNode, LoopVerdict> byJumpBack = new HashMap<>();
+    private static final Map<Object, Type> PRIMITIVES = Map.of(
+            Opcodes.INTEGER, Type.INT_TYPE, Opcodes.LONG, Type.LONG_TYPE, Opcodes.FLOAT, Type.FLOAT_TYPE, Opcodes.DOUBLE, Type.DOUBLE_TYPE);
 
-    /** It must see the methods before any is rewritten. */
-    VectorizedLoops(CallGraph graph, Map<ProgramMethod, Loops.Checks> checks) {
-        this.graph = graph;
-        checks.forEach((method, own) -> own.counters()
-                .forEach((back, counter) -> byJumpBack.put(back, judge(method, own, (JumpInsnNode) back, counter))));
+    private final Methods methods;
+    private final Map<AbstractInsnNode, KernelCall> byPoll = new HashMap<>();
+    private final List<LoopReport> report = new ArrayList<>();
+
+    /** It must see the methods before any is made suspendable. */
+    VectorizedLoops(Collection<ClassNode> classes, Collection<ProgramMethod> program, Map<ProgramMethod, Loops.Checks> checks) {
+        methods = Methods.of(classes);
+        program.forEach(method -> judgeLoops(method, Objects.requireNonNull(checks.get(method)).polls()));
     }
 
+    /** {@return the call for the loop that polls in front of this instruction, if it has one} */
     @Nullable
-    SumLoop endingAt(AbstractInsnNode jumpBack) {
-        return byJumpBack.get(jumpBack) instanceof SumLoop sum ? sum : null;
+    KernelCall callAt(AbstractInsnNode poll) {
+        return byPoll.get(poll);
     }
 
     /** {@return every loop of the program, by class and then in the order of its code} */
     List<LoopReport> report() {
-        List<LoopReport> report = new ArrayList<>();
-        for (ProgramMethod method : graph.methods()) {
-            Map<AbstractInsnNode, LoopVerdict> byHead = new HashMap<>();
-            var loops = new Loops(method.code);
-            for (JumpInsnNode back : loops.jumpsBack()) {
-                byHead.put(
-                        Instructions.executable(back.label),
-                        byJumpBack.getOrDefault(back, new Scalar(loops.whyNotCounted(back))));
-            }
-            var named = new Method(method.owner, method.code);
-            byHead.entrySet().stream()
-                    .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(method.code.instructions::indexOf)))
-                    .forEach(loop -> report.add(
-                            new LoopReport(named.toString(), named.location(loop.getKey()), loop.getValue())));
-        }
         return report;
     }
 
-    private LoopVerdict judge(ProgramMethod method, Loops.Checks own, JumpInsnNode back, Loops.Counter counter) {
-        if (method.isInitializer()) {
-            return new Scalar("it is in a constructor or an initializer");
-        } else if (method.code.instructions.size() > MOST_INSTRUCTIONS
-                || own.counters().size() > MOST_LOOPS) {
-            return new Scalar("its method is too long");
-        } else if (counter.step() != 1) {
-            return new Scalar("its counter does not rise by 1");
-        } else if (own.polls().contains(Instructions.executable(back.label))) {
-            return new Scalar("it is the very start of an outer loop or of a recursive method");
+    private void judgeLoops(ProgramMethod method, Set<AbstractInsnNode> polls) {
+        InsnList code = method.code.instructions;
+        var loops = new Loops(method.code);
+        SortedMap<Integer, JumpInsnNode> byHead = new TreeMap<>();
+        loops.jumpsBack().forEach(back -> byHead.put(code.indexOf(back.label), back));
+        if (byHead.isEmpty()) {
+            return;
         }
-        return SumLoop.judge(new Method(method.owner, method.code), back, this::target);
+        var named = new Method(method.owner, method.code);
+        Function<LabelNode, LoopVerdict> judge = judgeFor(named, byHead.size());
+        for (JumpInsnNode back : byHead.values()) {
+            AbstractInsnNode head = Instructions.executable(back.label);
+            LoopVerdict verdict = judge.apply(back.label);
+            report.add(new LoopReport(named.toString(), named.location(head), verdict));
+            if (verdict instanceof Vectorized vectorized) {
+                byPoll.put(polls.contains(head) ? head : back, new KernelCall(vectorized.plan(), loops.rangeOf(back)));
+            }
+        }
     }
 
-    private @Nullable Method target(MethodInsnNode call) {
-        ProgramMethod called = graph.declared(call);
-        if (called == null || called.isInitializer()) {
-            return null;
+    private Function<LabelNode, LoopVerdict> judgeFor(Method method, int loops) {
+        if (method.node().name.startsWith("<")) {
+            return _ -> new Scalar("it is in a constructor or an initializer");
+        } else if (method.node().instructions.size() > MOST_INSTRUCTIONS || loops > MOST_LOOPS) {
+            return _ -> new Scalar("its method is too long");
         }
-        boolean isOnlyTarget = call.getOpcode() == Opcodes.INVOKESTATIC
-                || (call.getOpcode() == Opcodes.INVOKEVIRTUAL
-                        && graph.targets(call).size() == 1);
-        return isOnlyTarget ? new Method(called.owner, called.code) : null;
+        var liveness = new Liveness(method.node());
+        return head -> judge(method, head, liveness);
+    }
+
+    private LoopVerdict judge(Method method, LabelNode head, Liveness liveness) {
+        AbstractInsnNode at = head;
+        while (at.getOpcode() < 0 && !(at instanceof FrameNode)) {
+            at = at.getNext();
+        }
+        if (!(at instanceof FrameNode frame) || !frame.stack.isEmpty()) {
+            return new Scalar("it is inside an expression");
+        }
+        SortedMap<Integer, Type> live = new TreeMap<>();
+        int slot = 0;
+        for (Object local : frame.local) {
+            Type type = local instanceof String name ? Type.getObjectType(name) : PRIMITIVES.get(local);
+            if (liveness.isLiveBefore(method.node().instructions.indexOf(head), slot)) {
+                if (type == null) {
+                    return new Scalar("it is inside an expression");
+                }
+                live.put(slot, type);
+            }
+            slot += type == null ? 1 : type.getSize();
+        }
+        return live.size() > MOST_VARIABLES ? new Scalar("it has too many variables") : LoopVerdict.of(methods, method, head, live);
     }
 }

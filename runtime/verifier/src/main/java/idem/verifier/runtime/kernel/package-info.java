@@ -1,2 +1,2 @@
-/** Compiles the kernels of {@link idem.api.Lanes} for this machine. No vector ever reaches a program. */
+/** What a program's vectorized loops call as they run. */
 package idem.verifier.runtime.kernel;

@@ -1,0 +1,151 @@
+package idem.engine.frames;
+
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Writes a program of random loops, from the grammar in {@code loops.txt}. Each is a method {@code loopN}. */
+final class RandomLoops {
+    static final String CLASS = "programs.Loops";
+
+    private static final int DEPTH = 5;
+    private static final Pattern RULE = Pattern.compile("<([a-z]+)>");
+    private static final Map<String, List<String>> GRAMMAR = readGrammar();
+
+    private static final String PROGRAM = """
+            package programs;
+            public class Loops implements idem.api.Program {
+                static final double ROOT = Math.sqrt(2);
+                static final double[] TABLE = {0.25, -1, 1e9, 3};
+                record Point(double x) {}
+                static final class Generator {
+                    long state;
+                    Generator(long seed) { state = seed | 1; }
+                    double next() {
+                        state ^= state << 13;
+                        state ^= state >>> 7;
+                        state ^= state << 17;
+                        return (state >>> 11) * 0x1p-53;
+                    }
+                }
+                static final class Cursor {
+                    private final byte[] steps;
+                    private int place;
+                    int value;
+                    Cursor(byte[] steps) { this.steps = steps; }
+                    boolean next() {
+                        if (place == steps.length) return false;
+                        for (int shift = 0; shift < 32; shift += 7) {
+                            byte step = steps[place++];
+                            value += (step & 0x7F) << shift;
+                            if (step >= 0) break;
+                        }
+                        return true;
+                    }
+                }
+                double scale = 0.375, total;
+                double[] table = {0, 0.1, 0.2, 0.45, 0.5, 0.8, 0.95, 1};
+                double[][] grid = {table, {1, 2, 3, 4}};
+                Point[] points = {new Point(2), new Point(-0.5)};
+                java.util.SplittableRandom random = new java.util.SplittableRandom(1);
+                java.util.Random classic = new java.util.Random(2);
+                Generator own = new Generator(3), twin;
+                java.util.function.DoubleUnaryOperator curve = t -> t / (scale + t);
+                public void wire(idem.api.Wiring wiring) { %s }
+                static long mix(long z) {
+                    z = (z ^ z >>> 30) * 0xBF58476D1CE4E5B9L;
+                    return z ^ z >>> 31;
+                }
+                static double unit(long z) { return (mix(z) >>> 11) * 0x1p-53; }
+                static boolean isOdd(int n) { return (n & 1) != 0; }
+                static double layer(double loss, double low, double high) {
+                    if (loss <= low) return 0;
+                    double paid = loss - low;
+                    if (paid > high) paid = high;
+                    return paid;
+                }
+                static double search(double[] sorted, double key) {
+                    int low = 0, high = sorted.length;
+                    while (low < high) {
+                        int middle = (low + high) >>> 1;
+                        if (sorted[middle] == key) return -middle;
+                        if (sorted[middle] < key) low = middle + 1; else high = middle;
+                    }
+                    return low;
+                }
+                void begin(long a) { twin = a %% 5 == 0 ? own : new Generator(a); }
+                double[] end(double sum, double second, float single, int count, long state, int i, RuntimeException thrown) {
+                    long draws = state ^ random.nextLong() ^ classic.nextLong() ^ own.state ^ twin.state * 3;
+                    int ending = thrown == null ? 0 : thrown.getClass().getName().length();
+                    double field = total;
+                    total = 0;
+                    return new double[] {sum, second, single, field, count, i, ending, (int) draws, draws >> 32};
+                }
+            %s}
+            """;
+
+    private static final String METHOD = """
+                public double[] loop%d(double[] ds, double[] es, long[] ls, int[] is, float[] fs, byte[] bs, short[] ss,
+                        char[] cs, boolean[] zs, int i, int to, double sum, double x, double y, long a, int k) {
+                    double second = 0; float single = 0; int count = 0; long state = a; RuntimeException thrown = null;
+                    begin(a);
+                    try {
+                        %s
+                    } catch (RuntimeException e) { thrown = e; }
+                    return end(sum, second, single, count, state, i, thrown);
+                }
+            """;
+
+    private final Random random;
+    private int names;
+
+    private RandomLoops(long seed) {
+        random = new Random(new SplittableRandom(seed).nextLong());
+    }
+
+    /** Only the check turns {@code Math} into {@code StrictMath}, so that is done here for plain Java too. */
+    static String loop(long seed) {
+        return new RandomLoops(seed).expand("loop", DEPTH).replace("Math.", "StrictMath.");
+    }
+
+    static String program(List<String> loops) {
+        var calls = new StringBuilder();
+        var methods = new StringBuilder();
+        for (int number = 0; number < loops.size(); number++) {
+            calls.append("loop" + number + "(" + "null, ".repeat(9) + "0, 0, 0, 0, 0, 0, 0);");
+            methods.append(METHOD.formatted(number, loops.get(number)));
+        }
+        return PROGRAM.formatted(calls, methods);
+    }
+
+    private String expand(String rule, int depth) {
+        List<String> forms = Objects.requireNonNull(GRAMMAR.get(rule), rule);
+        List<String> leaves = forms.stream().filter(form -> form.startsWith(".")).toList();
+        List<String> allowed = depth > 0 || leaves.isEmpty() ? forms : leaves;
+        String form = allowed.get(random.nextInt(allowed.size())).replace("#", String.valueOf(names++));
+        return RULE.matcher(form.startsWith(".") ? form.substring(1) : form)
+                .replaceAll(part -> Matcher.quoteReplacement(expand(part.group(1), depth - 1)));
+    }
+
+    private static Map<String, List<String>> readGrammar() {
+        Map<String, List<String>> grammar = new HashMap<>();
+        try (var in = Objects.requireNonNull(RandomLoops.class.getResourceAsStream("loops.txt"))) {
+            for (String rule : new String(in.readAllBytes(), StandardCharsets.UTF_8).split("\n\n", -1)) {
+                List<String> lines = rule.lines().map(String::strip).toList();
+                grammar.put(lines.getFirst(), lines.subList(1, lines.size()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return grammar;
+    }
+}

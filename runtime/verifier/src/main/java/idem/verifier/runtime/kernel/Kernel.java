@@ -1,0 +1,155 @@
+package idem.verifier.runtime.kernel;
+
+
+import idem.verifier.vectorizer.driver.KernelWriter;
+import idem.verifier.vectorizer.ir.LoopBody;
+import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.x86.Width;
+import java.lang.System.Logger.Level;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes whole iterations of one of a program's loops, whenever the loop offers them. It is compiled on a thread of its own,
+ * once the loop has done about as much work as that is.
+ */
+public final class Kernel {
+    /**
+     * Compiles each kernel at its first offer, even if only wider vectors would gain, and tries every offer. That gains no speed, only the certainty that kernels
+     * ran, so turn it on in tests of them. It is off because most loops never repay compiling. See {@code journal/a-loop-compiler.md}.
+     */
+    private static final boolean EAGER = Boolean.getBoolean("idem.kernels.eager");
+
+    /** In the units of {@link LoopPlan#cost}, this is a few milliseconds. */
+    private static final long WORK_BEFORE_COMPILING = 1 << 25;
+
+    /** After this many calls in a row that were too short to pay, a kernel declines all but a few offers. */
+    private static final int MOST_LOSSES = 64;
+
+    /** The copies of a suspendable method share their kernels. */
+    private static final ClassValue<Map<String, Kernel>> BY_CLASS = new ClassValue<>() {
+        @Override
+        protected Map<String, Kernel> computeValue(Class<?> type) {
+            return new ConcurrentHashMap<>();
+        }
+    };
+
+    private static final LongAdder ITERATIONS = new LongAdder();
+
+    private record Ready(MethodHandle code, int words, int fewestIterations) {}
+
+    private final String body;
+    private final int cost;
+    private final Class<?> host;
+    private final AtomicBoolean isRequested = new AtomicBoolean();
+    private volatile @Nullable Ready ready;
+
+    /** Threads may lose each other's changes to these two, which can only cost time. */
+    private long work;
+
+    /** By how many iterations recent calls have been longer than they had to be. */
+    private int credit;
+
+    private Kernel(String body, int cost, Class<?> host) {
+        this.body = body;
+        this.cost = cost;
+        this.host = host;
+    }
+
+    /** The bootstrap method of a call that gives the kernel. */
+    public static CallSite link(Lookup caller, String name, MethodType type, String body, int cost) {
+        Class<?> host = caller.lookupClass();
+        Kernel kernel = BY_CLASS.get(host).computeIfAbsent(body, _ -> new Kernel(body, cost, host));
+        return new ConstantCallSite(MethodHandles.constant(Kernel.class, kernel));
+    }
+
+    /** {@return how many iterations all kernels have taken, which is counted only if they are eager} */
+    public static long iterationsTaken() {
+        return ITERATIONS.sum();
+    }
+
+    /**
+     * {@return the words to call the {@link #code} with, or null if the loop is to go on by itself}
+     *
+     * @param workspace null on a thread that runs no kernels
+     * @param iterations how many the loop would run before its next offer
+     */
+    public long @Nullable [] offer(@Nullable Workspace workspace, int iterations) {
+        Ready compiled = ready;
+        if (workspace == null) {
+            return null;
+        } else if (compiled != null) {
+            return credit >= 0 || workspace.isChosen() ? workspace.words(compiled.words()) : null;
+        } else if (!isRequested.get()) {
+            addWork(iterations);
+            return EAGER ? offer(workspace, iterations) : null;
+        }
+        return null;
+    }
+
+    /** {@return what a {@link KernelWriter} has made} */
+    public MethodHandle code() {
+        return Objects.requireNonNull(ready).code();
+    }
+
+    /** Is told what each call of the code has returned. */
+    public void record(int result) {
+        if (EAGER) {
+            ITERATIONS.add(Math.abs(result));
+            return;
+        }
+        int fewest = Objects.requireNonNull(ready).fewestIterations();
+        int next = Math.clamp(credit + (long) Math.abs(result) - fewest, -1, MOST_LOSSES * fewest);
+        // Every core may be in this loop, and a write would take the line from all their caches.
+        if (next != credit) {
+            credit = next;
+        }
+    }
+
+    private void addWork(int iterations) {
+        work += (long) iterations * cost;
+        if ((!EAGER && work < WORK_BEFORE_COMPILING) || isRequested.getAndSet(true)) {
+            return;
+        } else if (EAGER) {
+            compileOrFail();
+            return;
+        }
+        Thread.ofPlatform()
+                .name("kernel-compiler")
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .uncaughtExceptionHandler((_, failure) -> System.getLogger(Kernel.class.getName())
+                        .log(Level.WARNING, "a loop of " + host.getName() + " stays scalar, since compiling it failed: " + failure))
+                .start(this::compile);
+    }
+
+    /** A program could catch an exception, and so hide it from the test. */
+    private void compileOrFail() {
+        try {
+            compile();
+        } catch (RuntimeException e) {
+            throw new InternalError("can't compile a loop of " + host.getName(), e);
+        }
+    }
+
+    private void compile() {
+        Width.HERE.ifPresent(width -> {
+            LoopPlan plan = LoopPlan.of(LoopBody.decode(body), EAGER ? LoopPlan.MOST_LANES : width.lanes());
+            if (plan.isProfitable()) {
+                KernelWriter.Compiled compiled = KernelWriter.compile(plan, width, host.getClassLoader());
+                credit = MOST_LOSSES * plan.fewestIterations();
+                ready = new Ready(compiled.code(), compiled.words(), plan.fewestIterations());
+            }
+        });
+    }
+}

@@ -1,0 +1,121 @@
+package idem.verifier.suspension;
+
+
+import idem.verifier.runtime.kernel.Kernel;
+import idem.verifier.runtime.kernel.Workspace;
+import idem.verifier.vectorizer.ir.Kind;
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.LoopPlan;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.InstructionAdapter;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * The code at a vectorized loop's head, which lets its {@link Kernel} take whole iterations. Between those the loop's frame
+ * is as it would be anyway, so no checkpoint shows whether a kernel ran or how wide it was.
+ *
+ * @param range code that gives the loop's counter and its bound, or nothing if the loop does not begin so
+ */
+record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
+    private static final String KERNEL = Type.getInternalName(Kernel.class);
+    private static final String WORKSPACE = Type.getDescriptor(Workspace.class);
+    private static final Handle LINK = new Handle(
+            Opcodes.H_INVOKESTATIC,
+            KERNEL,
+            "link",
+            MethodType.methodType(CallSite.class, Lookup.class, String.class, MethodType.class, String.class, int.class).descriptorString(),
+            false);
+
+    /**
+     * @param isAskedOnce whether the loop passes this code only as it is entered and after its rare polls
+     * @param poll where to go if the kernel has more to do, and from where the loop comes back here
+     */
+    InsnList write(SiteWriter.Slots slots, boolean isAskedOnce, LabelNode poll) {
+        int kernel = slots.spare();
+        int words = kernel + 1;
+        int taken = kernel + 2;
+        var done = new LabelNode();
+        var method = new MethodNode();
+        var code = new InstructionAdapter(method);
+        if (!range.isEmpty()) {
+            // A short loop pays only for this test.
+            pushIterationsLeft(method);
+            code.iconst(plan.fewestIterations());
+            method.instructions.add(new JumpInsnNode(Opcodes.IF_ICMPLT, done));
+        }
+        code.visitInvokeDynamicInsn("kernel", "()L" + KERNEL + ";", LINK, plan.body().encode(), (int) plan.cost());
+        code.dup();
+        code.visitVarInsn(Opcodes.ASTORE, kernel);
+        code.visitVarInsn(Opcodes.ALOAD, slots.context());
+        method.instructions.add(Instructions.onContext("workspace", "()" + WORKSPACE));
+        if (isAskedOnce && !range.isEmpty()) {
+            pushIterationsLeft(method);
+        } else {
+            code.iconst(isAskedOnce ? Layout.BLOCK : 1);
+        }
+        code.invokevirtual(KERNEL, "offer", "(" + WORKSPACE + "I)[J", false);
+        code.dup();
+        code.visitVarInsn(Opcodes.ASTORE, words);
+        method.instructions.add(new JumpInsnNode(Opcodes.IFNULL, done));
+
+        code.visitVarInsn(Opcodes.ALOAD, kernel);
+        code.dup();
+        callCode(code, words);
+        code.dup();
+        code.store(taken, Type.INT_TYPE);
+        code.invokevirtual(KERNEL, "record", "(I)V", false);
+        code.load(taken, Type.INT_TYPE);
+        method.instructions.add(new JumpInsnNode(Opcodes.IFEQ, done));
+
+        readResults(code, words);
+        code.load(taken, Type.INT_TYPE);
+        method.instructions.add(new JumpInsnNode(Opcodes.IFGT, done));
+        code.visitVarInsn(Opcodes.ALOAD, slots.context());
+        method.instructions.add(Instructions.onContext("pollSoon", "()V"));
+        method.instructions.add(new JumpInsnNode(Opcodes.GOTO, poll));
+        method.instructions.add(done);
+        return method.instructions;
+    }
+
+    private void pushIterationsLeft(MethodNode method) {
+        range.forEach(instruction -> method.instructions.add(instruction.clone(Map.of())));
+        method.visitInsn(Opcodes.SWAP);
+        method.visitInsn(Opcodes.ISUB);
+    }
+
+    /** Takes the kernel from the stack, and leaves what its code returns. */
+    private void callCode(InstructionAdapter code, int words) {
+        Type handle = Type.getType(MethodHandle.class);
+        code.invokevirtual(KERNEL, "code", Type.getMethodDescriptor(handle), false);
+        code.visitVarInsn(Opcodes.ALOAD, words);
+        plan.body().arguments().forEach(local -> code.load((int) local.value(), local.variableType()));
+        code.invokevirtual(handle.getInternalName(), "invokeExact", plan.body().descriptor(), false);
+    }
+
+    private void readResults(InstructionAdapter code, int words) {
+        int word = Layout.FIRST_RESULT;
+        for (Node local : plan.body().results()) {
+            code.visitVarInsn(Opcodes.ALOAD, words);
+            code.iconst(word++);
+            code.aload(Type.LONG_TYPE);
+            if (local.kind() == Kind.DOUBLE) {
+                code.invokestatic("java/lang/Double", "longBitsToDouble", "(J)D", false);
+            }
+            code.cast(local.kind() == Kind.DOUBLE ? Type.DOUBLE_TYPE : Type.LONG_TYPE, local.variableType());
+            code.store((int) local.value(), local.variableType());
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package idem.verifier.vectorizer;
+
+
+import idem.verifier.classes.Method;
+import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.trace.LoopTracer;
+import idem.verifier.vectorizer.trace.Methods;
+import idem.verifier.vectorizer.trace.NotVectorizable;
+import java.util.SortedMap;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.LabelNode;
+
+/** Whether a loop can run in vectors. */
+public sealed interface LoopVerdict {
+    /** @param plan for the widest vectors. Each node makes its own. */
+    record Vectorized(LoopPlan plan) implements LoopVerdict {}
+
+    /** The reason is a clause about the loop, such as "it makes an array". */
+    record Scalar(String reason) implements LoopVerdict {}
+
+    /** Judges a loop, which is given as to the {@link LoopTracer}. */
+    static LoopVerdict of(Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live) {
+        try {
+            LoopPlan plan = LoopPlan.of(LoopTracer.trace(methods, method, head, live), LoopPlan.MOST_LANES);
+            if (plan.isProfitable()) {
+                return new Vectorized(plan);
+            }
+            return new Scalar(
+                    LoopPlan.isLaneWise(plan.body())
+                            ? "it has too little arithmetic to gain"
+                            : "too much of its work depends on earlier iterations, or has no form in vectors");
+        } catch (NotVectorizable reason) {
+            return new Scalar(String.valueOf(reason.getMessage()));
+        }
+    }
+}

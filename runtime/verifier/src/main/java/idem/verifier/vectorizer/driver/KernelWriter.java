@@ -1,0 +1,287 @@
+package idem.verifier.vectorizer.driver;
+
+import static org.objectweb.asm.Type.INT_TYPE;
+import static org.objectweb.asm.Type.LONG_TYPE;
+import static org.objectweb.asm.Type.getMethodDescriptor;
+import static org.objectweb.asm.Type.getType;
+
+import idem.verifier.vectorizer.ir.LoopBody;
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
+import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.plan.Stage;
+import idem.verifier.vectorizer.x86.OrderedSum;
+import idem.verifier.vectorizer.x86.VectorLoop;
+import idem.verifier.vectorizer.x86.Width;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+
+/**
+ * Writes {@code int run(long[] words, the loop's local variables...)}:
+ *
+ * <pre>
+ * compute the invariants, and return 0 if one of them stops the loop or its limits are too low;
+ * do { run each stage for a block; commit the iterations that all of them ran; } while (none stopped, and more are allowed);
+ * write back the fields, put the local variables into the words, and return the number of iterations;
+ * </pre>
+ *
+ * The number is negated if the kernel has returned only so that the loop can poll.
+ */
+public final class KernelWriter {
+    /** In the units of {@link LoopPlan#cost}, this is a few milliseconds of the scalar loop. */
+    private static final double WORK_BETWEEN_POLLS = 1 << 24;
+
+    private static final int FIRST_SPECULATIVE_BLOCK = 32;
+
+    /** @param words how long the array that it is given must be */
+    public record Compiled(MethodHandle code, int words) {}
+
+    private final LoopPlan plan;
+    private final LoopBody body;
+    private final Width width;
+    private final Layout layout;
+    private final KernelClass owner;
+    private final GeneratorAdapter code;
+    private final ScalarCode values;
+
+    /** Local variables: the iterations that are allowed, those committed, and the block's length as planned and as run. */
+    private final int allowed;
+
+    private final int taken;
+    private final int planned;
+    private final int count;
+
+    private KernelWriter(LoopPlan plan, Width width, ClassLoader program) {
+        this.plan = plan;
+        this.body = plan.body();
+        this.width = width;
+        layout = new Layout(body);
+        owner = new KernelClass(body.descriptor(), program);
+        code = owner.code;
+        int words = code.newLocal(getType(long[].class));
+        code.loadArg(0);
+        code.storeLocal(words);
+        values = new ScalarCode(owner, words);
+        allowed = code.newLocal(INT_TYPE);
+        taken = code.newLocal(INT_TYPE);
+        planned = code.newLocal(INT_TYPE);
+        count = code.newLocal(INT_TYPE);
+    }
+
+    public static Compiled compile(LoopPlan plan, Width width, ClassLoader program) {
+        var writer = new KernelWriter(plan, width, program);
+        writer.write();
+        return new Compiled(writer.owner.define(), writer.layout.size());
+    }
+
+    private void write() {
+        Label declined = code.newLabel();
+        computeInvariants(declined);
+        for (Node variable : variables()) {
+            values.load(homeOf(variable));
+            values.store(variable);
+        }
+        computeAllowed(declined);
+        writeBlocks();
+        writeBack();
+        returnTaken();
+        code.mark(declined);
+        code.push(0);
+        code.returnValue();
+    }
+
+    private void computeInvariants(Label declined) {
+        List<Node> arguments = body.arguments();
+        for (Node node : body.where(Node::isInvariant)) {
+            switch (node.operation()) {
+                case LOCAL -> {
+                    code.loadArg(1 + arguments.indexOf(node));
+                    values.widen(node.variableType());
+                    values.store(node);
+                }
+                case STOP -> values.jumpIf(true, node.operand(0), declined);
+                case LIMIT -> {}
+                default -> values.compute(node);
+            }
+        }
+    }
+
+    private void computeAllowed(Label declined) {
+        ScalarCode first = values.nested();
+        List<Node> limits = body.where(node -> node.is(Operation.LIMIT));
+        limits.forEach(limit -> first.compute(limit.operand(0)));
+        code.push((long) mostIterations());
+        for (Node limit : limits) {
+            first.load(limit.operand(0));
+            owner.invokeStatic(Math.class, "min", "(JJ)J");
+        }
+        code.push(0L);
+        owner.invokeStatic(Math.class, "max", "(JJ)J");
+        code.visitInsn(Opcodes.L2I);
+        code.dup();
+        code.storeLocal(allowed);
+        code.push(plan.fewestIterations());
+        code.ifICmp(GeneratorAdapter.LT, declined);
+    }
+
+    private void writeBlocks() {
+        values.loadWords();
+        code.push(Layout.FUEL);
+        code.push((long) Layout.FULL_TANK);
+        code.arrayStore(LONG_TYPE);
+        code.push(0);
+        code.storeLocal(taken);
+
+        Label block = code.mark();
+        planBlock();
+        for (Stage stage : plan.stages()) {
+            if (stage.isVector()) {
+                callVectors(stage);
+            } else {
+                new ScalarStage(stage, layout, values).write(count, stage.equals(plan.stages().getLast()));
+            }
+        }
+        commit();
+        Label end = code.newLabel();
+        jumpIfLess(count, planned, end);
+        jumpIfLess(taken, allowed, block);
+        code.mark(end);
+    }
+
+    /** Blocks that may be wasted grow with the iterations that have not been. */
+    private void planBlock() {
+        code.loadLocal(taken);
+        code.push(plan.isSpeculative() ? FIRST_SPECULATIVE_BLOCK : Layout.BLOCK);
+        owner.invokeStatic(Math.class, "max", "(II)I");
+        code.push(Layout.BLOCK);
+        owner.invokeStatic(Math.class, "min", "(II)I");
+        code.loadLocal(allowed);
+        code.loadLocal(taken);
+        code.visitInsn(Opcodes.ISUB);
+        owner.invokeStatic(Math.class, "min", "(II)I");
+        code.dup();
+        code.storeLocal(planned);
+        code.storeLocal(count);
+    }
+
+    private void callVectors(Stage stage) {
+        ScalarCode first = values.nested();
+        for (Node parameter : stage.parameters()) {
+            first.compute(parameter);
+            first.writeWord(() -> code.push(layout.parameter(parameter)), parameter);
+        }
+        owner.invoke(VectorLoop.compile(stage, layout, width), () -> {
+            values.loadWords();
+            toSegment(getType(long[].class));
+            loadCount();
+            stage.arrays().forEach((array, type) -> {
+                values.load(array);
+                toSegment(type);
+            });
+        });
+        code.visitInsn(Opcodes.L2I);
+        code.storeLocal(count);
+    }
+
+    private void toSegment(Type array) {
+        code.checkCast(array);
+        owner.invokeStatic(MemorySegment.class, "ofArray", getMethodDescriptor(getType(MemorySegment.class), array));
+    }
+
+    /** Moves each variable past the iterations that every stage has run. */
+    private void commit() {
+        for (Stage stage : plan.stages().subList(0, plan.stages().size() - 1)) {
+            for (Node recurrence : ScalarStage.recurrencesOf(stage)) {
+                values.readWord(
+                        () -> {
+                            code.loadLocal(count);
+                            code.push(layout.column(recurrence));
+                            code.visitInsn(Opcodes.IADD);
+                        },
+                        recurrence);
+            }
+        }
+        body.where(node -> node.isCarried() && node.stride() != null)
+                .forEach(induction -> ScalarStage.advanceInduction(values, induction, this::loadCount));
+        body.where(node -> node.is(Operation.SUM)).forEach(this::addColumn);
+        code.loadLocal(taken);
+        code.loadLocal(count);
+        code.visitInsn(Opcodes.IADD);
+        code.storeLocal(taken);
+    }
+
+    private void addColumn(Node sum) {
+        values.load(sum);
+        values.loadWords();
+        code.push(layout.column(sum));
+        code.loadLocal(count);
+        switch (homeOf(sum).variableType().getSort()) {
+            case Type.INT -> owner.invokeStatic(Subroutines.class, "addInts", "(J[JII)J");
+            case Type.LONG -> owner.invokeStatic(Subroutines.class, "addLongs", "(J[JII)J");
+            case Type.FLOAT -> owner.invokeStatic(Subroutines.class, "addFloats", "(D[JII)D");
+            default -> {
+                code.push(layout.parameter(sum));
+                owner.pushConstant(OrderedSum.compile(layout.parameter(sum), layout.column(sum), layout, width), MethodHandle.class);
+                owner.invokeStatic(Subroutines.class, "addDoubles", "(D[JIIILjava/lang/invoke/MethodHandle;)D");
+            }
+        }
+        values.store(sum);
+    }
+
+    private void writeBack() {
+        List<Node> results = body.results();
+        for (Node variable : variables()) {
+            Node home = homeOf(variable);
+            if (home.is(Operation.LOCAL)) {
+                values.writeWord(() -> code.push(Layout.FIRST_RESULT + results.indexOf(home)), variable);
+            } else {
+                owner.invoke(owner.setter(home), () -> {
+                    values.load(home.operand(0));
+                    values.load(variable);
+                    code.cast(ScalarCode.typeOf(variable), home.variableType());
+                });
+            }
+        }
+    }
+
+    private void returnTaken() {
+        Label ended = code.newLabel();
+        code.loadLocal(taken);
+        code.dup();
+        code.push(mostIterations());
+        code.ifICmp(GeneratorAdapter.LT, ended);
+        code.visitInsn(Opcodes.INEG);
+        code.mark(ended);
+        code.returnValue();
+    }
+
+    private int mostIterations() {
+        return Layout.BLOCK * Math.max(1, (int) (WORK_BETWEEN_POLLS / plan.cost() / Layout.BLOCK));
+    }
+
+    private List<Node> variables() {
+        return body.where(node -> node.isCarried() || node.is(Operation.SUM));
+    }
+
+    /** {@return the local variable or the field in which the program keeps a variable} */
+    private static Node homeOf(Node variable) {
+        return variable.isCarried() ? variable.first() : variable.operand(0);
+    }
+
+    private void loadCount() {
+        code.loadLocal(count);
+        code.visitInsn(Opcodes.I2L);
+    }
+
+    private void jumpIfLess(int local, int other, Label target) {
+        code.loadLocal(local);
+        code.loadLocal(other);
+        code.ifICmp(GeneratorAdapter.LT, target);
+    }
+}

@@ -1,0 +1,168 @@
+package idem.verifier.vectorizer.driver;
+
+import static org.objectweb.asm.Type.INT_TYPE;
+import static org.objectweb.asm.Type.LONG_TYPE;
+
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
+import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.GeneratorAdapter;
+
+/** Writes the loop that runs a scalar stage for one block. */
+final class ScalarStage {
+    private final Stage stage;
+    private final Layout layout;
+    private final ScalarCode values;
+    private final GeneratorAdapter code;
+    private final int iteration;
+    private final int fuel;
+    private final Label done;
+
+    /** @param around knows the invariants, and the carried variables as the block begins */
+    ScalarStage(Stage stage, Layout layout, ScalarCode around) {
+        this.stage = stage;
+        this.layout = layout;
+        this.values = around.nested();
+        this.code = around.code;
+        iteration = code.newLocal(INT_TYPE);
+        fuel = code.newLocal(INT_TYPE);
+        done = code.newLabel();
+    }
+
+    /** {@return the variables that the stage passes from one iteration to the next, other than induction variables} */
+    static List<Node> recurrencesOf(Stage stage) {
+        return stage.where(node -> node.isCarried() && node.stride() == null);
+    }
+
+    /**
+     * @param count the local variable that holds the block's length, which a stop reduces
+     * @param isLast if not, each recurrence keeps all its values in its column, since a later stage may cut the block short
+     */
+    void write(int count, boolean isLast) {
+        List<Node> inductions = stage.where(node -> node.isCarried() && node.stride() != null);
+        List<Node> kept = isLast ? List.of() : recurrencesOf(stage);
+        for (Node induction : inductions) {
+            values.load(induction);
+            values.shadow(induction);
+        }
+        code.push(0);
+        code.storeLocal(iteration);
+        code.push(Layout.FULL_TANK);
+        code.storeLocal(fuel);
+        Label head = code.mark();
+        code.loadLocal(iteration);
+        code.loadLocal(count);
+        code.ifICmp(GeneratorAdapter.GE, done);
+
+        stage.inputs().forEach(input -> values.readWord(() -> pushPlaceIn(input), input));
+        stage.where(node -> node.depth() == 1).forEach(this::compute);
+        stage.where(node -> stage.outputs().contains(node) || kept.contains(node)).forEach(this::writeColumn);
+        stage.where(Node::isStore).forEach(this::store);
+        advance(recurrencesOf(stage));
+        inductions.forEach(induction -> advanceInduction(values, induction, () -> code.push(1L)));
+        code.iinc(iteration, 1);
+        code.goTo(head);
+
+        code.mark(done);
+        kept.forEach(this::writeColumn);
+        code.loadLocal(iteration);
+        code.storeLocal(count);
+    }
+
+    /** Moves an induction variable on by the long that the given code pushes. */
+    static void advanceInduction(ScalarCode values, Node induction, Runnable iterations) {
+        values.load(induction);
+        values.load(Objects.requireNonNull(induction.stride()));
+        iterations.run();
+        values.code.visitInsn(Opcodes.LMUL);
+        values.code.visitInsn(Opcodes.LADD);
+        if (induction.next().is(Operation.LONG_TO_INT)) {
+            values.code.visitInsn(Opcodes.L2I);
+            values.widen(INT_TYPE);
+        }
+        values.store(induction);
+    }
+
+    private void compute(Node node) {
+        switch (node.operation()) {
+            case STOP -> values.jumpIf(true, node.operand(0), done);
+            case RESULT -> {
+                if (!values.knows(node.loop())) {
+                    writeLoop(node.loop());
+                }
+                values.load(node.operand(0));
+                values.store(node);
+            }
+            case SUM, STORE, STORE_NEXT -> {}
+            default -> values.compute(node);
+        }
+    }
+
+    private void writeLoop(Node loop) {
+        List<Node> variables = new ArrayList<>(stage.phisOf(loop));
+        variables.add(loop);
+        for (Node variable : variables) {
+            values.load(variable.first());
+            values.store(variable);
+        }
+        Label end = code.newLabel();
+        values.jumpIf(false, loop, end);
+        Label head = loop.is(Operation.REPEAT) ? countDown(loop.next(), end) : code.mark();
+        stage.bodyOf(loop).forEach(this::compute);
+        advance(loop.is(Operation.REPEAT) ? stage.phisOf(loop) : variables);
+        values.jumpIf(false, loop, end);
+        code.iinc(fuel, -1 - stage.bodyOf(loop).size());
+        code.loadLocal(fuel);
+        code.ifZCmp(GeneratorAdapter.LT, done);
+        code.goTo(head);
+        code.mark(end);
+    }
+
+    /** {@return the head of a loop that goes on to {@code end} once it has been passed {@code count} times} */
+    private Label countDown(Node count, Label end) {
+        int left = code.newLocal(LONG_TYPE);
+        values.load(count);
+        code.storeLocal(left);
+        Label head = code.mark();
+        code.loadLocal(left);
+        code.push(1L);
+        code.visitInsn(Opcodes.LSUB);
+        code.dup2();
+        code.storeLocal(left);
+        code.push(0L);
+        code.ifCmp(LONG_TYPE, GeneratorAdapter.LT, end);
+        return head;
+    }
+
+    /** One variable's next value may be another's present one, so all are read before any is set. */
+    private void advance(List<Node> variables) {
+        variables.forEach(variable -> values.load(variable.next()));
+        variables.reversed().forEach(values::store);
+    }
+
+    private void store(Node store) {
+        Label skip = code.newLabel();
+        values.jumpIf(false, store.operand(3), skip);
+        values.loadElement(store);
+        values.load(store.operand(2));
+        code.cast(ScalarCode.typeOf(store.operand(2)), store.elementType());
+        code.arrayStore(store.elementType());
+        code.mark(skip);
+    }
+
+    private void writeColumn(Node node) {
+        values.writeWord(() -> pushPlaceIn(node), node.is(Operation.SUM) ? node.operand(1) : node);
+    }
+
+    private void pushPlaceIn(Node column) {
+        code.loadLocal(iteration);
+        code.push(layout.column(column));
+        code.visitInsn(Opcodes.IADD);
+    }
+}

@@ -1,0 +1,78 @@
+package idem.verifier.vectorizer.plan;
+
+import static idem.verifier.vectorizer.ir.Operation.CONSTANT;
+import static idem.verifier.vectorizer.ir.Operation.LOAD;
+import static idem.verifier.vectorizer.ir.Operation.REPEAT;
+import static idem.verifier.vectorizer.ir.Operation.SUM;
+
+import idem.verifier.vectorizer.ir.Kind;
+import idem.verifier.vectorizer.ir.Node;
+import java.util.Collection;
+
+/** Estimates the time that one iteration spends on nodes, in simple scalar instructions, of which a core does about ten in a nanosecond. */
+record Costs(int lanes) {
+    /** Of writing a value in one stage, or reading it in another. */
+    private static final double COLUMN = 1.5;
+
+    /** Of entering a kernel, and of each call of native code. */
+    static final double CALL = 150;
+
+    private static final double VECTOR_INSTRUCTION = 1.8;
+    private static final double GATHERED_LANE = 7;
+
+    double scalar(Collection<Node> nodes) {
+        return nodes.stream().mapToDouble(node -> scalar(node) * frequency(node, false)).sum();
+    }
+
+    /** {@return what a stage gains by being in vectors} */
+    double saving(Stage stage) {
+        long columns = stage.inputs().size() + stage.outputs().stream().filter(output -> !output.is(SUM)).count();
+        double inVectors = stage.nodes().stream().mapToDouble(node -> vector(node) * frequency(node, true)).sum();
+        return scalar(stage.nodes()) - inVectors - COLUMN * columns;
+    }
+
+    private static double scalar(Node node) {
+        return switch (node.operation()) {
+            case ITERATION, PHI, RESULT, NOT, STOP, LONG_TO_INT, DOUBLE_TO_FLOAT -> 0;
+            case LOAD, LOAD_NEXT, STORE, STORE_NEXT, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
+            // A selection stands for a branch, which may be mispredicted.
+            case SELECT, MIN, MAX, SUM, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
+            case DIVIDE_INTS -> node.operand(1).is(CONSTANT) ? 4 : 12;
+            case DIVIDE, REMAINDER -> 12;
+            case SQRT -> 24;
+            default -> 1;
+        };
+    }
+
+    private double vector(Node node) {
+        if (node.is(LOAD) && !Stage.isUniform(node)) {
+            return GATHERED_LANE;
+        }
+        boolean isEmulated = lanes < LoopPlan.MOST_LANES;
+        double instructions = switch (node.operation()) {
+            case ITERATION, RESULT, FROM_BITS, TO_BITS -> 0;
+            case MULTIPLY -> isEmulated && node.kind() == Kind.LONG ? 8 : 1;
+            case LONG_TO_DOUBLE -> isEmulated ? 6 : 1;
+            case DOUBLE_TO_LONG -> isEmulated ? 16 : 7;
+            case EQUAL, LESS, AT_MOST, SMALL_TO_DOUBLE, SHIFT_RIGHT -> 2;
+            case MIN, MAX, DOUBLE_TO_FLOAT, OUT_OF_BOUNDS -> 4;
+            case DIVIDE, DOUBLE_TO_INT, SUM -> 7;
+            case DIVIDE_INTS, SQRT -> 14;
+            default -> 1;
+        };
+        return instructions * VECTOR_INSTRUCTION / lanes;
+    }
+
+    /** {@return a guess at how often a node runs} A vector stays in a loop for as long as any of its lanes does. */
+    private static double frequency(Node node, boolean isVector) {
+        Node scope = node.scope();
+        if (scope == null || !scope.isLoop()) {
+            return scope == null ? 0 : 1;
+        }
+        double around = frequency(scope.operand(0), isVector);
+        if (scope.is(REPEAT)) {
+            return 32 * around;
+        }
+        return scope.next().isConstant(0) ? (isVector ? 1 : 0.7) * around : (isVector ? 6 : 4) * around;
+    }
+}

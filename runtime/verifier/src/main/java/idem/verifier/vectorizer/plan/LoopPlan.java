@@ -1,0 +1,52 @@
+package idem.verifier.vectorizer.plan;
+
+import static idem.verifier.vectorizer.ir.Operation.LIMIT;
+import static idem.verifier.vectorizer.ir.Operation.STOP;
+
+import idem.verifier.vectorizer.ir.Kind;
+import idem.verifier.vectorizer.ir.LoopBody;
+import java.util.List;
+
+/**
+ * How a loop runs on vectors of one width. Times are {@link Costs estimates} for one iteration.
+ *
+ * @param cost the time of the program's own loop
+ * @param saving how much less a kernel takes
+ */
+public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double saving) {
+    public static final int MOST_LANES = 8;
+
+    /** The estimates are too rough to act on a smaller share. */
+    private static final double LEAST_SAVING = 0.2;
+
+    public static LoopPlan of(LoopBody body, int lanes) {
+        var costs = new Costs(lanes);
+        LoopBody repeated = LoopBody.of(body.where(node -> node.isCarried() || (node.kind() == Kind.VOID && !node.is(LIMIT))));
+        List<Stage> stages = new Distribution(repeated, costs).stages();
+        double saving = stages.stream().filter(Stage::isVector).mapToDouble(costs::saving).sum();
+        return new LoopPlan(body, stages, costs.scalar(repeated.nodes()), saving);
+    }
+
+    /** {@return whether all of a loop could run in one vector stage} */
+    public static boolean isLaneWise(LoopBody body) {
+        var dependences = new Dependences(body);
+        return dependences.serialUnits().isEmpty() && dependences.unitsOrderedByMemory().isEmpty();
+    }
+
+    public boolean isProfitable() {
+        return saving > LEAST_SAVING * cost;
+    }
+
+    /** {@return how many iterations repay the calls, and a vector that is mostly empty} */
+    public int fewestIterations() {
+        long calls = 1 + stages.stream().filter(Stage::isVector).count();
+        return 3 + (int) (calls * Costs.CALL / saving);
+    }
+
+    /** {@return whether the loop may end on a recurrence of what vectors have computed, and so waste the rest of a block} */
+    public boolean isSpeculative() {
+        return stages.stream()
+                .dropWhile(stage -> !stage.isVector())
+                .anyMatch(stage -> !stage.isVector() && !stage.where(node -> node.is(STOP)).isEmpty());
+    }
+}

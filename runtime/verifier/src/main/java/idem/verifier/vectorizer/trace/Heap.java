@@ -1,0 +1,143 @@
+package idem.verifier.vectorizer.trace;
+
+import static idem.verifier.vectorizer.ir.Operation.LENGTH;
+import static idem.verifier.vectorizer.ir.Operation.LOAD;
+import static idem.verifier.vectorizer.ir.Operation.OUT_OF_BOUNDS;
+import static idem.verifier.vectorizer.ir.Operation.SAME;
+
+import idem.verifier.vectorizer.ir.FieldName;
+import idem.verifier.vectorizer.ir.Graph;
+import idem.verifier.vectorizer.ir.Kind;
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.trace.Symbol.Computed;
+import idem.verifier.vectorizer.trace.Symbol.Temporary;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.Type;
+
+/**
+ * Traces what a loop does with objects and arrays. It may change only numbers, and only in those that are the same in every
+ * iteration. Different nodes are taken for different objects, and the kernel stops where that matters and is not so.
+ */
+final class Heap {
+    /** @param part a field's symbol, or an array's descriptor */
+    private record Written(Node holder, String part) {}
+
+    private final Graph graph;
+    private final Arithmetic arithmetic;
+
+    /** It is kept from one trace of the loop to the next, so that the last knows of a write before it comes to it. */
+    private final Set<Written> written = new LinkedHashSet<>();
+
+    private int temporaries;
+
+    Heap(Graph graph) {
+        this.graph = graph;
+        this.arithmetic = new Arithmetic(graph);
+    }
+
+    int knownWrites() {
+        return written.size();
+    }
+
+    /** {@return the serial number of the next temporary} */
+    int temporaries() {
+        return temporaries;
+    }
+
+    Symbol allocate(Type type) {
+        return new Temporary(type, temporaries++);
+    }
+
+    Symbol nullConstant() {
+        return new Computed(Type.getType(Object.class), graph.constant(Kind.REFERENCE, 0));
+    }
+
+    Node areSame(Symbol first, Symbol second) {
+        boolean isDecided = first instanceof Temporary
+                || second instanceof Temporary
+                || (first instanceof Symbol.ClassLiteral && second instanceof Symbol.ClassLiteral);
+        return isDecided && !List.of(first, second).contains(Symbol.UNKNOWN)
+                ? graph.constant(first.equals(second))
+                : graph.apply(SAME, first.node(), second.node());
+    }
+
+    void requireNonNull(Symbol object, State state, Effects effects) {
+        effects.stopIf(areSame(object, nullConstant()), state);
+    }
+
+    Symbol getField(Symbol object, FieldName field, State state, Effects effects) {
+        return state.get(placeOf(object, field, state, effects));
+    }
+
+    void putField(Symbol object, FieldName field, Symbol value, State state, Effects effects) {
+        if (!(object instanceof Temporary)) {
+            noteWrite(object.node(), field.symbol(), field.type());
+        }
+        state.set(placeOf(object, field, state, effects), arithmetic.assigned(field.type(), value));
+    }
+
+    Node length(Symbol array, State state, Effects effects) {
+        requireNonNull(array, state, effects);
+        if (array.type().getSort() != Type.ARRAY) {
+            throw new NotVectorizable("it uses null as an array");
+        }
+        return graph.node(LENGTH, Kind.LONG, 0, array.type().getDescriptor(), List.of(array.node()));
+    }
+
+    Symbol load(Symbol array, Node index, State state, Effects effects) {
+        String descriptor = array.type().getDescriptor();
+        List<Node> operands = new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
+        if (written.contains(new Written(array.node(), descriptor))) {
+            operands.add(graph.iteration());
+        }
+        Type element = elementOf(array);
+        return new Computed(element, effects.forwardStores(graph.node(LOAD, Kind.of(element), 0, descriptor, operands)));
+    }
+
+    void store(Symbol array, Node index, Symbol value, State state, Effects effects) {
+        var _ = checkedLength(array, index, state, effects);
+        Type element = elementOf(array);
+        noteWrite(array.node(), array.type().getDescriptor(), element);
+        effects.store(array.type(), array.node(), index, arithmetic.assigned(element, value).node(), state);
+    }
+
+    private Node checkedLength(Symbol array, Node index, State state, Effects effects) {
+        Node length = length(array, state, effects);
+        effects.stopIf(graph.apply(OUT_OF_BOUNDS, index, length), state);
+        requireNoAlias(array.node(), array.type().getDescriptor(), state, effects);
+        return length;
+    }
+
+    private State.Field placeOf(Symbol object, FieldName field, State state, Effects effects) {
+        if (object instanceof Temporary) {
+            return new State.Field(object, field);
+        }
+        requireNonNull(object, state, effects);
+        requireNoAlias(object.node(), field.symbol(), state, effects);
+        return new State.Field(object.node(), field);
+    }
+
+    private void noteWrite(Node holder, String part, Type type) {
+        if (Kind.of(type) == Kind.REFERENCE) {
+            throw new NotVectorizable("it stores an object");
+        } else if (!holder.isInvariant()) {
+            throw new NotVectorizable("it changes another object or array in each iteration");
+        }
+        written.add(new Written(holder, part));
+    }
+
+    private void requireNoAlias(Node holder, String part, State state, Effects effects) {
+        for (Written other : written) {
+            if (other.part().equals(part) && !other.holder().equals(holder)) {
+                effects.stopIf(graph.apply(SAME, holder, other.holder()), state);
+            }
+        }
+    }
+
+    private static Type elementOf(Symbol array) {
+        return Type.getType(array.type().getDescriptor().substring(1));
+    }
+}

@@ -1,0 +1,65 @@
+package idem.verifier.vectorizer.trace;
+
+
+import idem.verifier.classes.Method;
+import idem.verifier.classes.Site;
+import idem.verifier.vectorizer.ir.Canonicalizer;
+import idem.verifier.vectorizer.ir.Kind;
+import idem.verifier.vectorizer.ir.LoopBody;
+import idem.verifier.vectorizer.ir.Operation;
+import idem.verifier.vectorizer.trace.Symbol.Computed;
+import java.util.List;
+import java.util.SortedMap;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.LabelNode;
+
+/** Turns a loop into the graph of one iteration. */
+public final class LoopTracer {
+    /** Of a constant in a class file. */
+    private static final int MOST_CHARACTERS = 0xFFFF;
+
+    private LoopTracer() {}
+
+    /**
+     * Traces the loop that begins at {@code head} with an empty stack.
+     *
+     * @param live the types of the local variables that may be read from there on, by slot
+     * @throws NotVectorizable with the place in the source at which tracing had to end
+     */
+    public static LoopBody trace(Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live) {
+        var walker = new Walker(methods);
+        var entry = new State(walker.graph, Walker.emptyFrame(method));
+        live.forEach((slot, type) -> entry.frame.setLocal(
+                slot, new Computed(type, walker.graph.node(Operation.LOCAL, Kind.of(type), slot, type.getDescriptor(), List.of()))));
+        LoopBody body;
+        try {
+            ControlFlow flow = methods.flowOf(method);
+            body = Canonicalizer.canonicalize(trace(walker, flow, flow.indexOf(head), entry));
+        } catch (NotVectorizable reason) {
+            Site site = walker.lastSite();
+            throw site == null ? reason : new NotVectorizable(reason.getMessage() + " (" + site.location() + ")");
+        }
+        if (body.encode().length() > MOST_CHARACTERS) {
+            throw new NotVectorizable("it is too long");
+        }
+        return body;
+    }
+
+    private static LoopBody trace(Walker walker, ControlFlow flow, int head, State entry) {
+        var variables = new LoopVariables(walker, entry);
+        while (true) {
+            var effects = new Effects(walker.graph);
+            int knownWrites = walker.heap.knownWrites();
+            State start = variables.begin(effects.scope());
+            State next = ControlFlow.merge(walker.walk(flow, head, Walker.Region.VECTORIZED_LOOP, start, effects)).get(head);
+            if (next == null) {
+                throw new NotVectorizable("it never repeats");
+            } else if (variables.end(next) && walker.heap.knownWrites() == knownWrites) {
+                effects.roots().addAll(variables.phis());
+                return LoopBody.of(effects.roots());
+            } else if (variables.hasLostAny()) {
+                throw new NotVectorizable("it passes an object from iteration to iteration");
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package idem.verifier.vectorizer.trace;
+
+import static idem.verifier.vectorizer.ir.Operation.EQUAL;
+import static idem.verifier.vectorizer.ir.Operation.NOT;
+import static idem.verifier.vectorizer.ir.Operation.OR;
+
+import idem.verifier.classes.Method;
+import idem.verifier.classes.Site;
+import idem.verifier.vectorizer.ir.Graph;
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.trace.ControlFlow.Edge;
+import idem.verifier.vectorizer.trace.Symbol.Comparison;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.analysis.Frame;
+
+/** Follows every path through a stretch of code, in the order of its instructions, and joins the paths where they meet. */
+final class Walker {
+    /** Each loop is traced at least twice for each trace of the loop around it. */
+    private static final int MOST_INSTRUCTIONS = 100_000;
+
+    private static final int MOST_NESTED_CALLS = 20;
+
+    /** What a stretch of code is. */
+    enum Region {
+        METHOD,
+        INNER_LOOP,
+        /** A path that leaves the vectorized loop is left to the program's own code. */
+        VECTORIZED_LOOP
+    }
+
+    final Graph graph = new Graph();
+    final Arithmetic arithmetic = new Arithmetic(graph);
+    final Heap heap = new Heap(graph);
+    final Methods methods;
+
+    private final Deque<Method> callers = new ArrayDeque<>();
+    private int instructions;
+    private @Nullable Site lastSite;
+
+    Walker(Methods methods) {
+        this.methods = methods;
+    }
+
+    /** {@return the last instruction of the program's own that was traced} */
+    @Nullable
+    Site lastSite() {
+        return lastSite;
+    }
+
+    boolean isExhausted() {
+        return instructions > MOST_INSTRUCTIONS;
+    }
+
+    static Frame<Symbol> emptyFrame(Method method) {
+        // Rewrites may have deepened the stack since its size was computed.
+        var frame = new Frame<Symbol>(method.node().maxLocals, -1);
+        for (int slot = 0; slot < frame.getLocals(); slot++) {
+            frame.setLocal(slot, Symbol.UNKNOWN);
+        }
+        return frame;
+    }
+
+    /** Traces a call, leaves its effects in the caller's state, and returns its result. */
+    Symbol call(Method method, List<? extends Symbol> arguments, State caller, Effects effects) {
+        if (callers.contains(method) || callers.size() == MOST_NESTED_CALLS) {
+            throw new NotVectorizable("its calls are recursive, or nested too deeply");
+        }
+        State callee = caller.copy();
+        callee.frame = emptyFrame(method);
+        int slot = 0;
+        for (Symbol argument : arguments) {
+            callee.frame.setLocal(slot, argument);
+            slot += argument.getSize();
+        }
+        callers.push(method);
+        SortedMap<Integer, State> ends = ControlFlow.merge(walk(methods.flowOf(method), 0, Region.METHOD, callee, effects));
+        callers.pop();
+        State returned = ends.remove(ControlFlow.RETURN);
+        if (returned == null || !ends.isEmpty()) {
+            throw new NotVectorizable(method + " never returns, or jumps into a loop");
+        }
+        for (State.Place place : returned.places()) {
+            if (place instanceof State.Field) {
+                caller.set(place, returned.get(place));
+            }
+        }
+        return returned.frame.pop();
+    }
+
+    /** {@return the edges that leave the region which begins at {@code start}, or that lead back to its start} */
+    List<Edge> walk(ControlFlow flow, int start, Region region, State entry, Effects effects) {
+        int end = region == Region.METHOD ? flow.size() - 1 : flow.endOfLoop(start);
+        boolean isVectorized = region == Region.VECTORIZED_LOOP;
+        List<Node> entryPath = entry.path;
+        NavigableMap<Integer, List<State>> pending = new TreeMap<>(Map.of(start, List.of(entry)));
+        List<Edge> leaving = new ArrayList<>();
+        while (!pending.isEmpty()) {
+            int at = pending.firstKey();
+            State state = State.merge(pending.pollFirstEntry().getValue());
+            if (pending.isEmpty() && leaving.isEmpty()) {
+                // Every lane that has not stopped is here.
+                state.path = entryPath;
+            }
+            AbstractInsnNode transfer = flow.nextTransfer(at);
+            if (transfer.getOpcode() == Opcodes.ATHROW || (isVectorized && leaves(transfer, flow, end))) {
+                effects.stop(state);
+                continue;
+            }
+            boolean entersLoop = flow.isLoopHead(at) && (at != start || region == Region.METHOD);
+            for (Edge edge : entersLoop ? InnerLoop.trace(this, flow, at, state, effects) : block(flow, at, state, effects)) {
+                if (edge.target() > at && edge.target() <= end) {
+                    pending.computeIfAbsent(edge.target(), _ -> new ArrayList<>()).add(edge.state());
+                } else if (isVectorized && edge.target() != start) {
+                    effects.stop(edge.state());
+                } else {
+                    leaving.add(edge);
+                }
+            }
+        }
+        return leaving;
+    }
+
+    private static boolean leaves(AbstractInsnNode transfer, ControlFlow flow, int end) {
+        return ControlFlow.isReturn(transfer)
+                || (transfer.getOpcode() == Opcodes.GOTO && flow.indexOf(((JumpInsnNode) transfer).label) > end);
+    }
+
+    private List<Edge> block(ControlFlow flow, int start, State state, Effects effects) {
+        var interpreter = new SymbolicInterpreter(this, state, effects);
+        boolean isProgram = flow.method.isProgram() && !flow.method.owner().name.equals(Methods.FUNCTIONS);
+        int at = start;
+        do {
+            AbstractInsnNode instruction = flow.get(at++);
+            if (instruction.getOpcode() < 0) {
+                continue;
+            } else if (++instructions > MOST_INSTRUCTIONS) {
+                throw new NotVectorizable("it is too long");
+            } else if (isProgram) {
+                lastSite = new Site(flow.method, instruction);
+            }
+            if (ControlFlow.isTransfer(instruction)) {
+                return transfer(flow, instruction, state);
+            }
+            interpreter.execute(instruction);
+        } while (!flow.isTarget(at));
+        return List.of(new Edge(at, state));
+    }
+
+    private List<Edge> transfer(ControlFlow flow, AbstractInsnNode instruction, State state) {
+        List<Edge> edges = new ArrayList<>();
+        if (instruction instanceof JumpInsnNode jump) {
+            Node isTaken = popCondition(jump.getOpcode(), state.frame);
+            branch(edges, flow.indexOf(jump.label), isTaken, state);
+            branch(edges, flow.indexOf(jump) + 1, graph.apply(NOT, isTaken), state);
+        } else if (instruction instanceof TableSwitchInsnNode table) {
+            branchByCase(edges, flow, table.labels, index -> table.min + index, table.dflt, state);
+        } else if (instruction instanceof LookupSwitchInsnNode lookup) {
+            branchByCase(edges, flow, lookup.labels, lookup.keys::get, lookup.dflt, state);
+        } else if (ControlFlow.isReturn(instruction)) {
+            Type type = Type.getReturnType(flow.method.node().desc);
+            Symbol result = type.getSort() == Type.VOID ? Symbol.UNKNOWN : arithmetic.assigned(type, state.frame.pop());
+            state.frame = new Frame<>(0, 1);
+            state.frame.push(result);
+            edges.add(new Edge(ControlFlow.RETURN, state));
+        } else {
+            throw new NotVectorizable("it has a subroutine");
+        }
+        return edges;
+    }
+
+    private void branchByCase(
+            List<Edge> edges, ControlFlow flow, List<LabelNode> cases, IntUnaryOperator keys, LabelNode otherwise, State state) {
+        Node key = state.frame.pop().node();
+        Node isAnyCase = graph.constant(false);
+        for (int index = 0; index < cases.size(); index++) {
+            Node isCase = graph.apply(EQUAL, key, keys.applyAsInt(index));
+            branch(edges, flow.indexOf(cases.get(index)), isCase, state);
+            isAnyCase = graph.apply(OR, isAnyCase, isCase);
+        }
+        branch(edges, flow.indexOf(otherwise), graph.apply(NOT, isAnyCase), state);
+    }
+
+    private static void branch(List<Edge> edges, int target, Node condition, State state) {
+        if (!condition.isConstant(0)) {
+            edges.add(new Edge(target, state.where(condition)));
+        }
+    }
+
+    private Node popCondition(int opcode, Frame<Symbol> frame) {
+        if (opcode <= Opcodes.IFLE) {
+            Symbol tested = frame.pop();
+            return arithmetic.test(
+                    opcode, tested instanceof Comparison made ? made : new Comparison(tested.node(), graph.constant(0), 0));
+        } else if (opcode <= Opcodes.IF_ICMPLE) {
+            Node right = frame.pop().node();
+            return arithmetic.test(opcode - Opcodes.IF_ICMPEQ + Opcodes.IFEQ, new Comparison(frame.pop().node(), right, 0));
+        }
+        return switch (opcode) {
+            case Opcodes.GOTO -> graph.constant(true);
+            case Opcodes.IF_ACMPEQ -> heap.areSame(frame.pop(), frame.pop());
+            case Opcodes.IFNULL -> heap.areSame(frame.pop(), heap.nullConstant());
+            case Opcodes.IF_ACMPNE, Opcodes.IFNONNULL -> graph.apply(NOT, popCondition(opcode - 1, frame));
+            default -> throw new NotVectorizable("it has a subroutine");
+        };
+    }
+}

@@ -1,0 +1,101 @@
+package idem.verifier.vectorizer.x86;
+
+/** Vector instructions, by the names in Intel's manual. Each has the same opcode after a VEX prefix as after an EVEX one. */
+enum Opcode {
+    VMOVUPD_LOAD(0x10),
+    VMOVUPD_STORE(0x11),
+    VMOVUPS_STORE(0x11, Prefix.NONE, false),
+    VMOVMSKPD(0x50),
+    VMOVQ_TO_GENERAL(0x7E),
+    VBROADCASTSD(0x3819),
+    VMASKMOVPD_LOAD(0x382D),
+    VMASKMOVPS_STORE(0x382E),
+    VMASKMOVPD_STORE(0x382F),
+    VGATHERQPD(0x3893),
+    VPMOVSXBQ(0x3822),
+    VPMOVSXWQ(0x3824),
+    VPMOVZXWQ(0x3834),
+    VPMOVSXDQ(0x3825, Prefix.X66, false),
+    VPERMD(0x3836, Prefix.X66, false),
+
+    VPADDQ(0xD4),
+    VPSUBQ(0xFB),
+    VPMULLQ(0x3840),
+    VPMULDQ(0x3828),
+    VPMULUDQ(0xF4),
+    VPAND(0xDB),
+    VPANDN(0xDF),
+    VPOR(0xEB),
+    VPXOR(0xEF),
+    VPTERNLOGQ(0x3A25),
+    VPSLLVQ(0x3847),
+    VPSRLVQ(0x3845),
+    VPSRAVQ(0x3846),
+    /** The field for a register chooses the direction of these two, which take an immediate count. */
+    LOGICAL_SHIFT(0x73),
+    ARITHMETIC_SHIFT(0x72),
+
+    VADDPD(0x58),
+    VSUBPD(0x5C),
+    VMULPD(0x59),
+    VDIVPD(0x5E),
+    VSQRTPD(0x51),
+    VMINPD(0x5D),
+    VMAXPD(0x5F),
+    VFMADD213PD(0x38A8),
+    VROUNDPD(0x3A09),
+    VCVTPD2PS(0x5A),
+    VCVTPS2PD(0x5A, Prefix.NONE, false),
+    VCVTQQ2PD(0xE6, Prefix.XF3, true),
+    VCVTTPD2QQ(0x7A),
+
+    VCMPPD(0xC2),
+    VPCMPEQQ(0x3829),
+    VPCMPGTQ(0x3837),
+    VBLENDVPD(0x3A4B),
+    VPBLENDD(0x3A02),
+    VPTESTMQ(0x3827),
+    VPMOVM2Q(0x3838, Prefix.XF3, true),
+    KMOVW_TO_GENERAL(0x93, Prefix.NONE, false);
+
+    private static final class Prefix {
+        static final int NONE = 0;
+        static final int X66 = 1;
+        static final int XF3 = 2;
+    }
+
+    /** What follows the escape 0x0F. */
+    private final int bytes;
+
+    final int prefix;
+    final boolean evexW;
+
+    Opcode(int bytes) {
+        this(bytes, Prefix.X66, true);
+    }
+
+    Opcode(int bytes, int prefix, boolean evexW) {
+        this.bytes = bytes;
+        this.prefix = prefix;
+        this.evexW = evexW;
+    }
+
+    int map() {
+        return switch (bytes >> Byte.SIZE) {
+            case 0x38 -> 2;
+            case 0x3A -> 3;
+            default -> 1;
+        };
+    }
+
+    int lastByte() {
+        return bytes & 0xFF;
+    }
+
+    boolean vexW() {
+        return switch (this) {
+            case VMOVQ_TO_GENERAL, VGATHERQPD, VPSLLVQ, VPSRLVQ, VFMADD213PD -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,201 @@
+package idem.verifier.vectorizer.x86;
+
+import static idem.verifier.vectorizer.x86.Assembler.R8;
+import static idem.verifier.vectorizer.x86.Assembler.R9;
+import static idem.verifier.vectorizer.x86.Assembler.RAX;
+import static idem.verifier.vectorizer.x86.Assembler.RCX;
+import static idem.verifier.vectorizer.x86.Assembler.RDX;
+import static idem.verifier.vectorizer.x86.Assembler.RSP;
+import static idem.verifier.vectorizer.x86.Opcode.VCVTPD2PS;
+import static idem.verifier.vectorizer.x86.Opcode.VCVTPS2PD;
+import static idem.verifier.vectorizer.x86.Opcode.VGATHERQPD;
+import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPD_LOAD;
+import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPD_STORE;
+import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPS_STORE;
+import static idem.verifier.vectorizer.x86.Opcode.VMOVQ_TO_GENERAL;
+import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_LOAD;
+import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_STORE;
+import static idem.verifier.vectorizer.x86.Opcode.VMOVUPS_STORE;
+import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXBQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXDQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXWQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPMOVZXWQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPXOR;
+
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
+import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.x86.Assembler.General;
+import idem.verifier.vectorizer.x86.Assembler.Masking;
+import idem.verifier.vectorizer.x86.Instruction.Form;
+import idem.verifier.vectorizer.x86.Operand.Memory;
+import idem.verifier.vectorizer.x86.Operand.Register;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+
+/**
+ * Loads from and stores into the program's arrays. This is all of the heap that native code touches, besides its own words.
+ *
+ * <p>Contiguous accesses stay within the loop's limits. Any other load checks each lane's index itself, since a lane that
+ * has stopped or has taken another branch holds anything. It reads the eight bytes that end with the element, which at worst
+ * begin in the array's header.
+ */
+final class VectorArrays {
+    /** Where the System V convention has the arguments that follow the words and the count. The rest are on the stack. */
+    private static final int[] ARGUMENTS = {RDX, RCX, R8, R9};
+
+    private final Routine code;
+    private final Assembler assembler;
+    private final VectorArithmetic arithmetic;
+    private final Layout layout;
+    private final Map<Node, Memory> addresses = new HashMap<>();
+
+    /** Saves the arrays' addresses, which must be the first thing that the function does. */
+    VectorArrays(Routine code, Layout layout, List<Node> arrays) {
+        this.code = code;
+        this.assembler = code.assembler;
+        this.arithmetic = new VectorArithmetic(code);
+        this.layout = layout;
+        for (Node array : arrays) {
+            int place = addresses.size();
+            Operand argument = place < ARGUMENTS.length
+                    ? new Register(ARGUMENTS[place])
+                    : new Memory(RSP, (1 + place - ARGUMENTS.length) * Long.BYTES);
+            Memory slot = code.newSlot();
+            addresses.put(array, slot);
+            code.scalar(() -> {
+                assembler.general(General.LOAD, RAX, argument);
+                assembler.general(General.STORE, RAX, slot);
+            });
+        }
+    }
+
+    /** Loads a whole vector, {@code ahead} iterations past the current one. */
+    Vector loadNext(Node load, int ahead) {
+        Opcode opcode = switch (load.elementType().getSort()) {
+            case Type.BYTE -> VPMOVSXBQ;
+            case Type.SHORT -> VPMOVSXWQ;
+            case Type.CHAR -> VPMOVZXWQ;
+            case Type.INT -> VPMOVSXDQ;
+            case Type.FLOAT -> VCVTPS2PD;
+            default -> VMOVUPD_LOAD;
+        };
+        return code.compute(Form.REGISTERS, List.of(), at -> assembler.vector(opcode, at.result(), 0, next(load, ahead)));
+    }
+
+    /** Loads the lanes of a last vector that are in the mask. */
+    Vector loadLast(Node load, Vector index, Vector mask) {
+        if (bytesOf(load) < Long.BYTES) {
+            return gather(load, index, mask);
+        }
+        return code.compute(Form.REGISTERS, List.of(mask), at -> {
+            if (code.width == Width.AVX512) {
+                code.toMaskRegister(at.register(0));
+                assembler.evex(VMOVUPD_LOAD, code.width.bytes(), Masking.ZERO, at.result(), 0, next(load, 0));
+            } else {
+                assembler.vector(VMASKMOVPD_LOAD, at.result(), at.register(0), next(load, 0));
+            }
+        });
+    }
+
+    Vector load(Node load, Vector index, Vector length) {
+        return gather(load, index, arithmetic.isInBounds(index, length));
+    }
+
+    /** Loads one element for all lanes, which have the same index. An index out of bounds becomes -1. */
+    Vector loadUniform(Node load, Vector index) {
+        return widen(load, code.compute(Form.REGISTERS, List.of(index), at -> {
+            assembler.moveFirstLane(RCX, at.register(0));
+            assembler.general(General.XOR, RAX, RAX);
+            assembler.immediate(General.SUB, new Register(RAX), 1);
+            assembler.general(General.CMP, RCX, Routine.word(layout.parameter(load.operand(2))));
+            assembler.general(General.CMOVAE, RCX, RAX);
+            code.move(at.result(), endingWith(load, RCX).broadcast());
+        }));
+    }
+
+    /** @param mask the lanes to store, or null for all */
+    void storeNext(Node store, int ahead, Vector value, @Nullable Vector mask) {
+        boolean isNarrow = bytesOf(store) < Long.BYTES;
+        Vector elements = switch (store.elementType().getSort()) {
+            case Type.INT -> pack(value, 0);
+            case Type.FLOAT -> code.unary(VCVTPD2PS, value);
+            default -> value;
+        };
+        int bytes = bytesOf(store) * code.width.lanes();
+        Opcode plain = isNarrow ? VMOVUPS_STORE : VMOVUPD_STORE;
+        if (code.width == Width.AVX512) {
+            code.effect(mask == null ? List.of(elements) : List.of(elements, mask), at -> {
+                if (mask != null) {
+                    code.toMaskRegister(at.register(1));
+                }
+                assembler.evex(plain, bytes, mask == null ? Masking.NONE : Masking.KEEP, at.register(0), 0, next(store, ahead));
+            });
+        } else if (mask == null) {
+            code.effect(List.of(elements), at -> assembler.vex(plain, bytes, at.register(0), 0, next(store, ahead)));
+        } else {
+            Opcode masked = isNarrow ? VMASKMOVPS_STORE : VMASKMOVPD_STORE;
+            code.effect(
+                    List.of(elements, isNarrow ? pack(mask, 0) : mask),
+                    at -> assembler.vex(masked, bytes, at.register(0), at.register(1), next(store, ahead)));
+        }
+    }
+
+    private Vector gather(Node load, Vector index, Vector mask) {
+        return widen(load, code.compute(Form.REGISTERS, List.of(index, mask), at -> {
+            assembler.vector(VPXOR, at.result(), at.result(), new Register(at.result()));
+            Memory elements = endingWith(load, at.register(0));
+            if (code.width == Width.AVX512) {
+                code.toMaskRegister(at.register(1));
+                assembler.evex(VGATHERQPD, code.width.bytes(), Masking.KEEP, at.result(), 0, elements);
+            } else {
+                // The instruction clears its mask.
+                code.move(code.scratch(), at.last());
+                assembler.vector(VGATHERQPD, at.result(), code.scratch(), elements);
+            }
+        }));
+    }
+
+    /** {@return the elements that are at the top of the lanes} */
+    private Vector widen(Node load, Vector words) {
+        int below = Long.SIZE - Byte.SIZE * bytesOf(load);
+        return switch (load.elementType().getSort()) {
+            case Type.LONG, Type.DOUBLE -> words;
+            case Type.FLOAT -> arithmetic.fromFloats(pack(words, 1));
+            case Type.CHAR -> arithmetic.shift(Operation.SHIFT_RIGHT_UNSIGNED, words, below);
+            default -> arithmetic.shift(Operation.SHIFT_RIGHT, words, below);
+        };
+    }
+
+    /** {@return one half of each lane, side by side in the vector's lower half} */
+    private Vector pack(Vector words, int half) {
+        return arithmetic.permute(words, part -> part % code.width.lanes() * 2 + half);
+    }
+
+    /** Writes code that finds an element's address, as the next method does too. */
+    private Memory next(Node access, int ahead) {
+        int bytes = bytesOf(access);
+        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(access.operand(0))));
+        assembler.general(General.LOAD, RCX, Routine.word(layout.parameter(access.operand(1))));
+        assembler.general(General.ADD, RCX, VectorLoop.ITERATION);
+        return new Memory(RAX, ahead * bytes).indexed(RCX, bytes);
+    }
+
+    private Memory endingWith(Node load, int index) {
+        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(load.operand(0))));
+        return new Memory(RAX, bytesOf(load) - Long.BYTES).indexed(index, bytesOf(load));
+    }
+
+    private static int bytesOf(Node access) {
+        return switch (access.elementType().getSort()) {
+            case Type.BYTE -> Byte.BYTES;
+            case Type.SHORT, Type.CHAR -> Short.BYTES;
+            case Type.INT, Type.FLOAT -> Integer.BYTES;
+            default -> Long.BYTES;
+        };
+    }
+}

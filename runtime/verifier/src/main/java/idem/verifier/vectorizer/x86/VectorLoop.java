@@ -1,0 +1,182 @@
+package idem.verifier.vectorizer.x86;
+
+import static idem.verifier.vectorizer.x86.Assembler.R9;
+import static idem.verifier.vectorizer.x86.Assembler.RAX;
+import static idem.verifier.vectorizer.x86.Assembler.RDX;
+import static idem.verifier.vectorizer.x86.Assembler.RSI;
+import static idem.verifier.vectorizer.x86.Opcode.VPADDQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPCMPGTQ;
+
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
+import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.Stage;
+import idem.verifier.vectorizer.x86.Assembler.General;
+import idem.verifier.vectorizer.x86.Assembler.Jump;
+import idem.verifier.vectorizer.x86.Assembler.Label;
+import idem.verifier.vectorizer.x86.Operand.Memory;
+import idem.verifier.vectorizer.x86.Operand.Register;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/**
+ * Compiles a vector stage to a function that runs it for {@code count} iterations, and returns how many came before the
+ * first that stopped.
+ *
+ * <p>One vector's chain of operations would leave the processor waiting, so a first loop interleaves several. A second takes
+ * one at a time, with a mask. Where a lane stops, the first hands over to the second, which tries again with fewer lanes.
+ */
+public final class VectorLoop {
+    static final int ITERATION = RDX;
+    static final int FUEL = R9;
+
+    private static final int COUNT = RSI;
+
+    /** Longer code than this, in nodes times vectors, would not fit the processor's cache of decoded instructions. */
+    private static final int MOST_INTERLEAVED = 2400;
+
+    private final Stage stage;
+    private final Layout layout;
+    private final Routine code;
+    private final Assembler assembler;
+    private final VectorArithmetic arithmetic;
+    private final VectorArrays arrays;
+    private final Vector laneNumbers;
+
+    /** For each induction variable, its values in the next vector. */
+    private final Map<Node, Memory> inductions = new LinkedHashMap<>();
+
+    private final Label outOfFuel = new Label();
+    private final Label tail = new Label();
+
+    private VectorLoop(Stage stage, Layout layout, Width width) {
+        this.stage = stage;
+        this.layout = layout;
+        code = new Routine(width);
+        assembler = code.assembler;
+        arithmetic = new VectorArithmetic(code);
+        arrays = new VectorArrays(code, layout, List.copyOf(stage.arrays().keySet()));
+        laneNumbers = code.constant(LongStream.range(0, width.lanes()).boxed().toList());
+    }
+
+    /** {@return a handle that takes the words, the count and the stage's arrays} The stage's parameters must be in the words. */
+    public static MethodHandle compile(Stage stage, Layout layout, Width width) {
+        var loop = new VectorLoop(stage, layout, width);
+        loop.writeStart();
+        loop.writeInterleaved(Integer.getInteger("K", Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, 4)));
+        loop.writeTail();
+        return ExecutableMemory.link(loop.code.load(layout::reserve), stage.arrays().size());
+    }
+
+    private void writeStart() {
+        code.scalar(() -> {
+            assembler.general(General.XOR, ITERATION, ITERATION);
+            assembler.general(General.LOAD, FUEL, Routine.word(Layout.FUEL));
+        });
+        for (Node induction : stage.where(Node::isCarried)) {
+            Node stride = Objects.requireNonNull(induction.stride());
+            Vector offsets = stride.isConstant(1) ? laneNumbers : arithmetic.multiply(laneNumbers, parameter(stride), stride);
+            Memory slot = code.newSlot();
+            inductions.put(induction, slot);
+            code.write(slot, code.binary(VPADDQ, offsets, parameter(induction)));
+        }
+    }
+
+    private void writeInterleaved(int vectors) {
+        var head = new Label();
+        var next = new Label();
+        code.bind(head);
+        code.scalar(() -> {
+            assembler.general(General.LEA, RAX, new Memory(ITERATION, vectors * code.width.lanes()));
+            assembler.general(General.CMP, RAX, COUNT);
+            assembler.jump(Jump.IF_GREATER, next);
+        });
+        writeBody(new VectorBody(this, vectors, null), tail, head);
+        code.bind(next);
+    }
+
+    private void writeTail() {
+        var stopped = new Label();
+        var done = new Label();
+        Memory left = code.newSlot();
+        code.bind(tail);
+        code.scalar(() -> {
+            assembler.general(General.CMP, ITERATION, COUNT);
+            assembler.jump(Jump.IF_AT_LEAST, done);
+            assembler.general(General.LOAD, RAX, COUNT);
+            assembler.general(General.SUB, RAX, ITERATION);
+            assembler.general(General.STORE, RAX, left);
+        });
+        writeBody(new VectorBody(this, 1, arithmetic.compare(VPCMPGTQ, code.read(left.broadcast()), laneNumbers)), stopped, tail);
+        code.scalar(() -> {
+            assembler.bind(stopped);
+            assembler.general(General.BSF, COUNT, RAX);
+            assembler.general(General.ADD, COUNT, ITERATION);
+            assembler.jump(Jump.ALWAYS, tail);
+            assembler.bind(outOfFuel);
+            assembler.general(General.LOAD, COUNT, ITERATION);
+            assembler.bind(done);
+            assembler.general(General.STORE, FUEL, Routine.word(Layout.FUEL));
+            assembler.general(General.LOAD, RAX, COUNT);
+            assembler.leave();
+        });
+    }
+
+    private void writeBody(VectorBody body, Label stopped, Label again) {
+        if (!stage.where(Node::isLoop).isEmpty()) {
+            requireFuel(0);
+        }
+        Map<Memory, Vector> following = new LinkedHashMap<>();
+        inductions.forEach((induction, slot) -> {
+            Node stride = Objects.requireNonNull(induction.stride());
+            Vector step = stride.is(Operation.CONSTANT)
+                    ? code.constant(stride.value() * code.width.lanes())
+                    : arithmetic.shift(Operation.SHIFT_LEFT, parameter(stride), Integer.numberOfTrailingZeros(code.width.lanes()));
+            List<Vector> values = new ArrayList<>();
+            Vector value = code.read(slot);
+            for (; values.size() < body.vectors(); value = code.binary(VPADDQ, value, step)) {
+                values.add(induction.next().is(Operation.LONG_TO_INT) ? arithmetic.toInt(value) : value);
+            }
+            body.define(induction, values);
+            following.put(slot, value);
+        });
+        body.write(stopped);
+        following.forEach(code::write);
+        code.scalar(() -> assembler.immediate(General.ADD, new Register(ITERATION), body.vectors() * code.width.lanes()));
+        code.jump(again);
+    }
+
+    Stage stage() {
+        return stage;
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    Routine code() {
+        return code;
+    }
+
+    VectorArrays arrays() {
+        return arrays;
+    }
+
+    /** {@return one of the stage's parameters or constants, in every lane} */
+    Vector parameter(Node node) {
+        return node.is(Operation.CONSTANT) ? code.constant(node.value()) : new Vector(Routine.word(layout.parameter(node)).broadcast());
+    }
+
+    /** Ends the function in front of the current vectors, if less fuel is left than this. */
+    void requireFuel(int least) {
+        code.scalar(() -> {
+            assembler.immediate(General.CMP, new Register(FUEL), least);
+            assembler.jump(Jump.IF_LESS, outOfFuel);
+        });
+    }
+}
