@@ -15,16 +15,14 @@ public final class Lanes {
     /**
      * Has exactly the effect of calling {@code kernel} with 0, 1 and so on up to {@code count - 1}, on any machine.
      *
-     * <p>The check refuses a kernel that could not be run in vectors. It must be a lambda that is written in the call, and
-     * capture only {@code long[]}, {@code double[]}, {@code int}, {@code long} and {@code double}. It has no branch or
-     * loop, and indexes arrays only by its lane. It may use:
+     * <p>Nodes run most plain loops in vectors too. This is the way to insist: the check refuses a kernel unless all of
+     * it can run in vectors. It must be a lambda that is written in the call. It may:
      *
      * <ul>
-     *   <li>on longs and ints, {@code + - * & | ^ ~ << >> >>>}, and {@code Math.min} and {@code max}, where a shift's count is a
-     *       literal, or for a long also a captured int;
-     *   <li>on doubles, {@code + - * /}, and {@code Math.min}, {@code max}, {@code abs} and {@code sqrt};
-     *   <li>casts between integer types and to double, and {@code Double.longBitsToDouble};
-     *   <li>the program's static methods that keep to the same rules.
+     *   <li>compute with any primitive type, and with nearly all of {@code Math}, but not divide longs;
+     *   <li>branch, loop, throw, and call methods that keep to the same rules;
+     *   <li>read fields, and look up numbers in arrays that it does not change;
+     *   <li>read and write {@code array[lane]} in arrays of ints, longs, floats and doubles, but not write in a loop.
      * </ul>
      */
     public static void forEach(int count, IntConsumer kernel) {

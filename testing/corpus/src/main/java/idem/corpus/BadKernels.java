@@ -19,6 +19,10 @@ final class BadKernels {
         return polynomial(polynomial(polynomial(x))) / polynomial(x);
     }
 
+    private static double ratios(double x) {
+        return ratio(ratio(ratio(ratio(ratio(ratio(ratio(ratio(ratio(ratio(x))))))))));
+    }
+
     @Refused("not-lane-wise")
     public static final class SumOverLanes extends Scenario {
         @Override
@@ -40,63 +44,12 @@ final class BadKernels {
     }
 
     @Refused("not-lane-wise")
-    public static final class Transcendental extends Scenario {
-        @Override
-        public Object compute() {
-            double[] values = new double[9];
-            Lanes.forEach(9, lane -> values[lane] = Math.exp(values[lane]));
-            return values[0];
-        }
-    }
-
-    @Refused("not-lane-wise")
-    public static final class BitsOfANaN extends Scenario {
-        @Override
-        public Object compute() {
-            double[] values = new double[9];
-            long[] bits = new long[9];
-            Lanes.forEach(9, lane -> bits[lane] = Double.doubleToRawLongBits(values[lane] / 0));
-            return values[0];
-        }
-    }
-
-    @Refused("not-lane-wise")
-    public static final class SignOfANaN extends Scenario {
-        @Override
-        public Object compute() {
-            double[] values = new double[9];
-            Lanes.forEach(9, lane -> values[lane] = Math.copySign(1, values[lane] / 0));
-            return values[0];
-        }
-    }
-
-    @Refused("not-lane-wise")
-    public static final class Branch extends Scenario {
-        @Override
-        public Object compute() {
-            double[] values = new double[9];
-            Lanes.forEach(9, lane -> values[lane] = values[lane] > 0 ? 1 : 2);
-            return values[0];
-        }
-    }
-
-    @Refused("not-lane-wise")
     public static final class DivisionOfLongs extends Scenario {
         @Override
         public Object compute() {
             double[] values = new double[9];
             long[] divisors = new long[9];
             Lanes.forEach(9, lane -> values[lane] = 7 / divisors[lane]);
-            return values[0];
-        }
-    }
-
-    @Refused("not-lane-wise")
-    public static final class ShiftByLane extends Scenario {
-        @Override
-        public Object compute() {
-            double[] values = new double[9];
-            Lanes.forEach(9, lane -> values[lane] = 1L << lane);
             return values[0];
         }
     }
@@ -147,7 +100,10 @@ final class BadKernels {
         @Override
         public Object compute() {
             double[] values = new double[9];
-            Lanes.forEach(9, lane -> values[lane] = ratio(ratio(ratio(ratio(ratio(ratio(ratio(lane))))))));
+            Lanes.forEach(
+                    9,
+                    lane -> values[lane] =
+                            ratios(ratios(ratios(ratios(ratios(ratios(ratios(ratios(ratios(ratios(lane)))))))))));
             return values[0];
         }
     }

@@ -42,7 +42,7 @@ public final class Kernels {
     private Kernels() {}
 
     /** {@return a digest of every operation's results on {@code count} lanes of random and awkward values} */
-    public static long everyOperation(long seed, int count) {
+    private static long everyOperation(long seed, int count) {
         Random random = new Random(seed);
         long[] a = longs(random, count);
         long[] b = longs(random, count);
@@ -111,6 +111,19 @@ public final class Kernels {
                 digests.add(everyOperation(pause(count), count));
             }
             return digests;
+        }
+    }
+
+    public static final class FunctionsAndBranches extends Scenario {
+        @Override
+        public Object compute() {
+            double[] values = doubles(new Random(pause(1)), 40);
+            long[] bits = new long[values.length];
+            Lanes.forEach(values.length, lane -> {
+                bits[lane] = Double.doubleToLongBits(values[lane] / 0) ^ (1L << lane);
+                values[lane] = values[lane] > 0 ? StrictMath.exp(values[lane]) : StrictMath.copySign(1, values[lane]);
+            });
+            return Arrays.toString(values) + Arrays.toString(bits);
         }
     }
 

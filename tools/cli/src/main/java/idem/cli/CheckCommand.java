@@ -3,9 +3,9 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.verifier.program.CheckedProgram;
-import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.suspension.LoopReport;
 import idem.verifier.suspension.Suspendable;
+import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -59,9 +59,7 @@ final class CheckCommand implements Runnable {
 
     private static String toLine(LoopReport loop) {
         return "\n  " + loop.method() + " (" + loop.location() + "): "
-                + (loop.verdict() instanceof Scalar scalar
-                        ? "scalar, because " + scalar.reason()
-                        : "vectorized");
+                + (loop.verdict() instanceof Scalar scalar ? "scalar, because " + scalar.reason() : "vectorized");
     }
 
     private static Json toJson(LoopReport loop) {

@@ -6,16 +6,18 @@ import idem.examples.catloss.CatLoss;
 import idem.verifier.ProgramSource;
 import idem.verifier.code.CheckedCode;
 import idem.verifier.code.CodeCheck;
-import idem.verifier.rewrite.LoopVerdict.Scalar;
-import idem.verifier.rewrite.SumLoop;
 import idem.verifier.suspension.LoopReport;
 import idem.verifier.suspension.Suspendable;
+import idem.verifier.vectorizer.LoopVerdict.Scalar;
+import idem.verifier.vectorizer.LoopVerdict.Vectorized;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which loops may run in vectors, and what a user is told about the others. */
 class FoundLoopsTest {
@@ -41,51 +43,52 @@ class FoundLoopsTest {
         CheckedCode checked = CodeCheck.check(source.entryClass(), source::classFile);
 
         assertThat(Suspendable.loops(checked.classes()))
-                .filteredOn(loop -> loop.verdict() instanceof SumLoop)
+                .filteredOn(loop -> loop.verdict() instanceof Vectorized)
                 .extracting(LoopReport::method)
-                .containsExactly("Sampler.meanDamage");
+                .contains("LaggingPolicy$Sampling.damages", "Sampler.meanDamage", "Sampler$Lambda$1.forEach");
         assertThat(Suspendable.transform(checked.classes()).values()).anyMatch(FoundLoopsTest::callsAKernel);
         assertThat(checked.classes().values()).noneMatch(FoundLoopsTest::callsAKernel);
     }
 
+    /** A cluster checks each program again, and must get the classes that the client got. */
     @Test
-    void everyRandomSumIsFound() {
-        List<LoopReport> loops = loopsOf(RandomSums.CLASS, new RandomSums(1).source(200));
+    void theSameProgramAlwaysGivesTheSameKernels() {
+        List<String> loops = LongStream.range(0, 60).mapToObj(RandomLoops::loop).toList();
+        LoadedProgram program = LoadedProgram.compile(Map.of("Loops", RandomLoops.program(loops)));
+        var checked = CodeCheck.check(RandomLoops.CLASS, program.classes::get).classes();
 
-        assertThat(loops).filteredOn(loop -> loop.verdict() instanceof Scalar).isEmpty();
-        assertThat(loops).hasSize(200);
+        assertThat(Suspendable.transform(checked).get(RandomLoops.CLASS))
+                .matches(FoundLoopsTest::callsAKernel)
+                .isEqualTo(Suspendable.transform(checked).get(RandomLoops.CLASS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for (int i = 0; i < n; i++) sum += Math.exp(other.total * i);",
+                "for (long i = n; i > 0; i -= 2) total += Math.sqrt(checked(i));",
+                "for (double value : values) { sum += Math.log(value); second += value * value; }",
+                "for (int i = 0; i < values.length; i++) values[i] = Math.floor(values[i] / n);",
+                "while (sum < n) { a ^= a << 13; a ^= a >>> 7; sum = 0.5 * sum + Math.cos(a); }",
+                "for (int i = 0; i < n; i++) values[(int) Math.pow(i, 0.3)]++;"
+            })
+    void isVectorized(String loop) {
+        assertThat(loopsOf("programs.Model", PROGRAM.formatted(loop)))
+                .singleElement()
+                .extracting(LoopReport::verdict)
+                .isInstanceOf(Vectorized.class);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            for (int i = 0; i < n; i++) sum += a / i;                     | a division of integers
-            for (int i = 0; i < n; i++) { long q = a % i; sum += i; }     | a division of integers
-            for (int i = 0; i < n; i++) sum += values[i];                 | it uses an array
-            for (int i = 0; i < n; i++) { values[0] = i; sum += i; }      | it uses an array
-            for (int i = 0; i < n; i++) sum += other.total * i;           | the field Model.total
-            for (int i = 0; i < n; i++) { total = i; sum += i; }          | the field Model.total
-            for (int i = 0; i < n; i++) sum += shape(i);                  | Model.shape
-            for (int i = 0; i < n; i++) sum += checked(i);                | it calls a method
-            for (int i = 0; i < n; i++) sum += Math.exp(i);               | it calls a method
-            for (int i = 0; i < n; i++) { if (i > a) break; sum += i; }   | it may end early
-            for (int i = 0; i < n; i++) { if (i > a) return 0; sum += i; } | it may end early
-            for (int i = 0; i < n; i++) { if (i > a) second = i; sum += i; } | more than one variable
-            for (int i = 0; i < n; i++) { sum += second; second = i; }    | more than one variable
-            for (int i = 0; i < n; i++) if (sum < 9) sum += i;            | depends on the sum
-            for (int i = 0; i < n; i++) sum = i > a ? sum + i : 0;        | not to add one term
-            for (int i = 0; i < n; i++) sum += other == null ? i : 1;     | a test of something other
+            for (int i = 0; i < n; i++) sum += shape(i);                  | it calls Model.shape (Model.java:10)
+            for (int i = 0; i < n; i++) sum += Math.tan(i);               | it calls StrictMath.tan
+            for (int i = 0; i < n; i++) sum += new double[] {i}[0];       | it makes an array
+            for (int i = 0; i < n; i++) sum += ("" + i).length();         | it joins strings
+            for (int i = 0; i < n; i++) sum = Math.exp(-sum);             | depends on earlier iterations
+            for (int i = 0; i < n; i++) sum += a / i;                     | has no form in vectors
+            for (int i = 0; i < n; i++) a += 3;                           | too little arithmetic
             Model m = this, t; for (int i = 0; i < n; i++) { t = m; m = other; other = t; sum += i; } | an object
-            for (int i = 0; i < n; i++) sum += sum * i;                   | depends on the sum
-            for (int i = 0; i < n; i++) sum = sum * i;                    | not to add one term
-            for (int i = 0; i < n; i++) sum = sum + i + a;                | not to add one term
-            for (int i = 0; i < n; i++) sum += a;                         | does not depend on its counter
-            for (int i = 0; i < n; i++) { sum += i; second += i; }        | more than one variable
-            for (int i = 0; i < n; i++) { sum += i; a--; }                | more than one variable
-            for (int i = 0; i < n; i++) { sum += i; n = 7; }              | its bound
-            for (int i = 0; i < values.length; i++) sum += i;             | its bound
-            for (int i = 0; i < n; i++) a += i;                           | a local variable of type double
-            for (int i = 0; i < n; i += 2) sum += i;                      | does not rise by 1
-            for (long i = 0; i < n; i++) sum += i;                        | not of the form
             """)
     void staysScalar(String loop, String reason) {
         assertThat(loopsOf("programs.Model", PROGRAM.formatted(loop)))
@@ -104,6 +107,6 @@ class FoundLoopsTest {
     }
 
     private static boolean callsAKernel(byte[] classFile) {
-        return new String(classFile, StandardCharsets.ISO_8859_1).contains("SumKernel");
+        return new String(classFile, StandardCharsets.ISO_8859_1).contains("runtime/kernel/");
     }
 }

@@ -1,14 +1,34 @@
 package idem.engine.frames;
 
-
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Draws the arguments for one call of a method of {@link RandomLoops}. */
 final class LoopArguments {
     private static final double[] AWKWARD_DOUBLES = {
-        0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, Double.MIN_NORMAL, Double.MAX_VALUE, Float.MIN_VALUE,
-        Float.MAX_VALUE, 0.5, 1, 2, 2.5, 3, 0x1p31, 0x1p32, 0x1p52, 0x1p63, 0x1p1010, 0x1p-28, Math.PI / 4, Math.PI, 708, 745.2
+        0.0,
+        Double.NaN,
+        Double.POSITIVE_INFINITY,
+        Double.MIN_VALUE,
+        Double.MIN_NORMAL,
+        Double.MAX_VALUE,
+        Float.MIN_VALUE,
+        Float.MAX_VALUE,
+        0.5,
+        1,
+        2,
+        2.5,
+        3,
+        0x1p31,
+        0x1p32,
+        0x1p52,
+        0x1p63,
+        0x1p1010,
+        0x1p-28,
+        Math.PI / 4,
+        Math.PI,
+        708,
+        745.2
     };
 
     private static final long[] AWKWARD_LONGS = {
@@ -54,7 +74,9 @@ final class LoopArguments {
             case 1, 2 -> ds;
             default -> random.doubles(length(count)).toArray();
         };
-        return new Object[] {ds, es, ls, is, fs, bs, ss, cs, zs, from, from + count, real(), real(), real(), whole(), random.nextInt(64)};
+        return new Object[] {
+            ds, es, ls, is, fs, bs, ss, cs, zs, from, from + count, real(), real(), real(), whole(), random.nextInt(64)
+        };
     }
 
     private int length(int count) {
@@ -80,13 +102,17 @@ final class LoopArguments {
             case 2 -> Math.scalb(random.nextDouble(), random.nextInt(-30, 66));
             case 3, 4, 5 -> Math.scalb(random.nextDouble(), random.nextInt(-2, 6));
             case 6 -> Double.longBitsToDouble(random.nextLong());
-            default -> Double.longBitsToDouble(Double.doubleToLongBits(AWKWARD_DOUBLES[random.nextInt(AWKWARD_DOUBLES.length)]) + nudge());
+            default ->
+                Double.longBitsToDouble(
+                        Double.doubleToLongBits(AWKWARD_DOUBLES[random.nextInt(AWKWARD_DOUBLES.length)]) + nudge());
         };
         return random.nextInt(isTame ? 64 : 3) == 0 ? -size : size;
     }
 
     private long whole() {
-        long size = random.nextInt(3) == 0 ? AWKWARD_LONGS[random.nextInt(AWKWARD_LONGS.length)] + nudge() : random.nextLong() >> random.nextInt(64);
+        long size = random.nextInt(3) == 0
+                ? AWKWARD_LONGS[random.nextInt(AWKWARD_LONGS.length)] + nudge()
+                : random.nextLong() >> random.nextInt(64);
         return random.nextBoolean() ? -size : size;
     }
 

@@ -1,6 +1,5 @@
 package idem.engine.frames;
 
-
 import idem.verifier.code.CodeCheck;
 import idem.verifier.suspension.Suspendable;
 import java.lang.management.ManagementFactory;
@@ -49,7 +48,8 @@ final class LoopBenchmark {
     }
 
     static LoadedProgram asInANode(LoadedProgram plain) {
-        return new LoadedProgram(Suspendable.transform(CodeCheck.check(CLASS, plain.classes::get).classes()));
+        return new LoadedProgram(
+                Suspendable.transform(CodeCheck.check(CLASS, plain.classes::get).classes()));
     }
 
     static List<Method> modelsOf(Class<?> models) {

@@ -1,6 +1,5 @@
 package idem.engine.frames;
 
-
 import idem.verifier.code.CheckedCode;
 import idem.verifier.code.CodeCheck;
 import idem.verifier.runtime.kernel.Kernel;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,8 @@ import org.objectweb.asm.commons.SimpleRemapper;
  */
 final class LoopFuzzer {
     /** What its JVM needs. */
-    static final List<String> OPTIONS = List.of("-Didem.kernels.eager=true", "-XX:CompileCommand=exclude,interpreted.*::*");
+    static final List<String> OPTIONS =
+            List.of("-Didem.kernels.eager=true", "-XX:CompileCommand=exclude,interpreted.*::*");
 
     private static final int BATCH = 100;
     private static final int CALLS = 8;
@@ -47,7 +48,10 @@ final class LoopFuzzer {
         }
         program = new LoadedProgram(Suspendable.transform(checked.classes()));
         vectorized = program.loadClass(RandomLoops.CLASS).getConstructor().newInstance();
-        interpreted = renamed(plain).loadClass("interpreted." + RandomLoops.CLASS).getConstructor().newInstance();
+        interpreted = renamed(plain)
+                .loadClass("interpreted." + RandomLoops.CLASS)
+                .getConstructor()
+                .newInstance();
         context.allowKernels();
     }
 
@@ -57,20 +61,26 @@ final class LoopFuzzer {
         long end = first + Long.parseLong(arguments[1]);
         int inVectors = 0;
         for (long seed = first; seed < end; seed += BATCH) {
-            List<String> loops = LongStream.range(seed, Math.min(seed + BATCH, end)).mapToObj(RandomLoops::loop).toList();
-            inVectors += compare(loops, seed, CALLS);
+            List<String> loops = LongStream.range(seed, Math.min(seed + BATCH, end))
+                    .mapToObj(RandomLoops::loop)
+                    .toList();
+            inVectors += compare(loops, seed, CALLS, draw -> new LoopArguments(draw).draw());
         }
         System.out.println(inVectors);
     }
 
     /** {@return how many of the loops had a kernel that took some iterations} Their arguments come from successive seeds. */
-    static int compare(List<String> loops, long firstSeed, int calls) throws ReflectiveOperationException {
+    static int compare(List<String> loops, long firstSeed, int calls, LongFunction<Object[]> draw)
+            throws ReflectiveOperationException {
         var fuzzer = new LoopFuzzer(loops);
         int inVectors = 0;
         for (int number = 0; number < loops.size(); number++) {
             long before = Kernel.iterationsTaken();
             try {
-                fuzzer.compare("loop" + number, new SplittableRandom(firstSeed + number).longs(calls).toArray());
+                fuzzer.compare(
+                        "loop" + number,
+                        new SplittableRandom(firstSeed + number).longs(calls).toArray(),
+                        draw);
             } catch (ReflectiveOperationException | RuntimeException | AssertionError e) {
                 throw new AssertionError("seed " + (firstSeed + number) + ": " + loops.get(number), e);
             }
@@ -79,12 +89,12 @@ final class LoopFuzzer {
         return inVectors;
     }
 
-    private void compare(String name, long[] seeds) throws ReflectiveOperationException {
+    private void compare(String name, long[] seeds, LongFunction<Object[]> draw) throws ReflectiveOperationException {
         Method plain = methodOf(interpreted, name);
         Method rewritten = methodOf(vectorized, name);
         for (long seed : seeds) {
-            Object[] expectedArguments = new LoopArguments(seed).draw();
-            Object[] arguments = new LoopArguments(seed).draw();
+            Object[] expectedArguments = draw.apply(seed);
+            Object[] arguments = draw.apply(seed);
             Object expected = plain.invoke(interpreted, expectedArguments);
             Object result = rewritten.invoke(vectorized, arguments);
             while (context.suspending()) {
@@ -100,17 +110,23 @@ final class LoopFuzzer {
     /** This tells the zeros apart, but not NaNs, just as a program can. */
     private static void requireEqual(String what, @Nullable Object actual, Object expected) {
         if (!Objects.deepEquals(actual, expected)) {
-            throw new AssertionError(what + " is\n" + Arrays.deepToString(new Object[] {actual}) + " and not\n" + Arrays.deepToString(new Object[] {expected}));
+            throw new AssertionError(what + " is\n" + Arrays.deepToString(new Object[] {actual}) + " and not\n"
+                    + Arrays.deepToString(new Object[] {expected}));
         }
     }
 
     private static Method methodOf(Object loops, String name) {
-        return Stream.of(loops.getClass().getMethods()).filter(method -> method.getName().equals(name)).findAny().orElseThrow();
+        return Stream.of(loops.getClass().getMethods())
+                .filter(method -> method.getName().equals(name))
+                .findAny()
+                .orElseThrow();
     }
 
     private static LoadedProgram renamed(SortedMap<String, byte[]> classes) {
         Map<String, String> names = new HashMap<>();
-        classes.keySet().stream().map(name -> name.replace('.', '/')).forEach(name -> names.put(name, "interpreted/" + name));
+        classes.keySet().stream()
+                .map(name -> name.replace('.', '/'))
+                .forEach(name -> names.put(name, "interpreted/" + name));
         SortedMap<String, byte[]> renamed = new TreeMap<>();
         classes.forEach((name, bytes) -> {
             var writer = new ClassWriter(0);

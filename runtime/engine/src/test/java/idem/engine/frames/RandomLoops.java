@@ -1,6 +1,5 @@
 package idem.engine.frames;
 
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -129,7 +128,8 @@ final class RandomLoops {
 
     private String expand(String rule, int depth) {
         List<String> forms = Objects.requireNonNull(GRAMMAR.get(rule), rule);
-        List<String> leaves = forms.stream().filter(form -> form.startsWith(".")).toList();
+        List<String> leaves =
+                forms.stream().filter(form -> form.startsWith(".")).toList();
         List<String> allowed = depth > 0 || leaves.isEmpty() ? forms : leaves;
         String form = allowed.get(random.nextInt(allowed.size())).replace("#", String.valueOf(names++));
         return RULE.matcher(form.startsWith(".") ? form.substring(1) : form)

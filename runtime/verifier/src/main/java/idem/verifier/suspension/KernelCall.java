@@ -1,8 +1,8 @@
 package idem.verifier.suspension;
 
-
 import idem.verifier.runtime.kernel.Kernel;
 import idem.verifier.runtime.kernel.Workspace;
+import idem.verifier.vectorizer.driver.KernelWriter;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.plan.Layout;
@@ -36,7 +36,8 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
             Opcodes.H_INVOKESTATIC,
             KERNEL,
             "link",
-            MethodType.methodType(CallSite.class, Lookup.class, String.class, MethodType.class, String.class, int.class).descriptorString(),
+            MethodType.methodType(CallSite.class, Lookup.class, String.class, MethodType.class, String.class, int.class)
+                    .descriptorString(),
             false);
 
     /**
@@ -45,8 +46,7 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
      */
     InsnList write(SiteWriter.Slots slots, boolean isAskedOnce, LabelNode poll) {
         int kernel = slots.spare();
-        int words = kernel + 1;
-        int taken = kernel + 2;
+        int taken = kernel + 1;
         var done = new LabelNode();
         var method = new MethodNode();
         var code = new InstructionAdapter(method);
@@ -56,31 +56,29 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
             code.iconst(plan.fewestIterations());
             method.instructions.add(new JumpInsnNode(Opcodes.IF_ICMPLT, done));
         }
-        code.visitInvokeDynamicInsn("kernel", "()L" + KERNEL + ";", LINK, plan.body().encode(), (int) plan.cost());
+        code.visitInvokeDynamicInsn(
+                "kernel", "()L" + KERNEL + ";", LINK, plan.body().encode(), (int) plan.cost());
         code.dup();
         code.visitVarInsn(Opcodes.ASTORE, kernel);
-        code.visitVarInsn(Opcodes.ALOAD, slots.context());
-        method.instructions.add(Instructions.onContext("workspace", "()" + WORKSPACE));
+        loadWorkspace(code, slots);
         if (isAskedOnce && !range.isEmpty()) {
             pushIterationsLeft(method);
         } else {
             code.iconst(isAskedOnce ? Layout.BLOCK : 1);
         }
-        code.invokevirtual(KERNEL, "offer", "(" + WORKSPACE + "I)[J", false);
-        code.dup();
-        code.visitVarInsn(Opcodes.ASTORE, words);
-        method.instructions.add(new JumpInsnNode(Opcodes.IFNULL, done));
+        code.invokevirtual(KERNEL, "offer", "(" + WORKSPACE + "I)Z", false);
+        method.instructions.add(new JumpInsnNode(Opcodes.IFEQ, done));
 
         code.visitVarInsn(Opcodes.ALOAD, kernel);
         code.dup();
-        callCode(code, words);
+        callCode(code, slots);
         code.dup();
         code.store(taken, Type.INT_TYPE);
         code.invokevirtual(KERNEL, "record", "(I)V", false);
         code.load(taken, Type.INT_TYPE);
         method.instructions.add(new JumpInsnNode(Opcodes.IFEQ, done));
 
-        readResults(code, words);
+        readResults(code, slots);
         code.load(taken, Type.INT_TYPE);
         method.instructions.add(new JumpInsnNode(Opcodes.IFGT, done));
         code.visitVarInsn(Opcodes.ALOAD, slots.context());
@@ -90,6 +88,11 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
         return method.instructions;
     }
 
+    private static void loadWorkspace(InstructionAdapter code, SiteWriter.Slots slots) {
+        code.visitVarInsn(Opcodes.ALOAD, slots.context());
+        Instructions.onContext("workspace", "()" + WORKSPACE).accept(code);
+    }
+
     private void pushIterationsLeft(MethodNode method) {
         range.forEach(instruction -> method.instructions.add(instruction.clone(Map.of())));
         method.visitInsn(Opcodes.SWAP);
@@ -97,18 +100,19 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
     }
 
     /** Takes the kernel from the stack, and leaves what its code returns. */
-    private void callCode(InstructionAdapter code, int words) {
+    private void callCode(InstructionAdapter code, SiteWriter.Slots slots) {
         Type handle = Type.getType(MethodHandle.class);
         code.invokevirtual(KERNEL, "code", Type.getMethodDescriptor(handle), false);
-        code.visitVarInsn(Opcodes.ALOAD, words);
+        loadWorkspace(code, slots);
         plan.body().arguments().forEach(local -> code.load((int) local.value(), local.variableType()));
-        code.invokevirtual(handle.getInternalName(), "invokeExact", plan.body().descriptor(), false);
+        code.invokevirtual(handle.getInternalName(), "invokeExact", KernelWriter.descriptorOf(plan.body()), false);
     }
 
-    private void readResults(InstructionAdapter code, int words) {
+    private void readResults(InstructionAdapter code, SiteWriter.Slots slots) {
         int word = Layout.FIRST_RESULT;
         for (Node local : plan.body().results()) {
-            code.visitVarInsn(Opcodes.ALOAD, words);
+            loadWorkspace(code, slots);
+            code.invokevirtual(Type.getInternalName(Workspace.class), "words", "()[J", false);
             code.iconst(word++);
             code.aload(Type.LONG_TYPE);
             if (local.kind() == Kind.DOUBLE) {

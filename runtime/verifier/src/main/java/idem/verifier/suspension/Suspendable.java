@@ -4,6 +4,7 @@ import idem.verifier.classes.ClassFiles;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.refusal.RefusedException;
+import idem.verifier.runtime.kernel.ScalarFunctions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,7 +19,9 @@ import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -98,10 +101,18 @@ public final class Suspendable {
     }
 
     private SortedMap<String, byte[]> rewrite() {
+        plan.methods().forEach(method -> method.calls.forEach(Suspendable::useScalarFunctions));
         plan.methods().forEach(this::rewrite);
         SortedMap<String, byte[]> result = new TreeMap<>();
         classes.forEach((name, node) -> result.put(name, write(node)));
         return result;
+    }
+
+    private static void useScalarFunctions(MethodInsnNode call) {
+        if (call.owner.equals("java/lang/StrictMath")
+                && Set.of("sin", "cos", "pow").contains(call.name)) {
+            call.owner = Type.getInternalName(ScalarFunctions.class);
+        }
     }
 
     private void rewrite(ProgramMethod method) {

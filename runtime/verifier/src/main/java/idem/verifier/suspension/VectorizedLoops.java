@@ -1,6 +1,5 @@
 package idem.verifier.suspension;
 
-
 import idem.verifier.classes.Method;
 import idem.verifier.vectorizer.LoopVerdict;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
@@ -35,16 +34,25 @@ final class VectorizedLoops {
     private static final int MOST_VARIABLES = 100;
 
     private static final Map<Object, Type> PRIMITIVES = Map.of(
-            Opcodes.INTEGER, Type.INT_TYPE, Opcodes.LONG, Type.LONG_TYPE, Opcodes.FLOAT, Type.FLOAT_TYPE, Opcodes.DOUBLE, Type.DOUBLE_TYPE);
+            Opcodes.INTEGER,
+            Type.INT_TYPE,
+            Opcodes.LONG,
+            Type.LONG_TYPE,
+            Opcodes.FLOAT,
+            Type.FLOAT_TYPE,
+            Opcodes.DOUBLE,
+            Type.DOUBLE_TYPE);
 
     private final Methods methods;
     private final Map<AbstractInsnNode, KernelCall> byPoll = new HashMap<>();
     private final List<LoopReport> report = new ArrayList<>();
 
     /** It must see the methods before any is made suspendable. */
-    VectorizedLoops(Collection<ClassNode> classes, Collection<ProgramMethod> program, Map<ProgramMethod, Loops.Checks> checks) {
+    VectorizedLoops(
+            Collection<ClassNode> classes, Collection<ProgramMethod> program, Map<ProgramMethod, Loops.Checks> checks) {
         methods = Methods.of(classes);
-        program.forEach(method -> judgeLoops(method, Objects.requireNonNull(checks.get(method)).polls()));
+        program.forEach(method ->
+                judgeLoops(method, Objects.requireNonNull(checks.get(method)).polls()));
     }
 
     /** {@return the call for the loop that polls in front of this instruction, if it has one} */
@@ -108,6 +116,8 @@ final class VectorizedLoops {
             }
             slot += type == null ? 1 : type.getSize();
         }
-        return live.size() > MOST_VARIABLES ? new Scalar("it has too many variables") : LoopVerdict.of(methods, method, head, live);
+        return live.size() > MOST_VARIABLES
+                ? new Scalar("it has too many variables")
+                : LoopVerdict.of(methods, method, head, live);
     }
 }

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer;
 
-
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
@@ -39,11 +38,14 @@ public record LanesCall(Method caller, MethodInsnNode call, Method loop) {
     private static final int LANE = 2;
 
     /** Returns the calls whose kernels can run wholly in vectors, and refuses the others. */
-    public static List<LanesCall> in(Collection<Method> callers, Methods methods, Hierarchy hierarchy, Findings findings) {
+    public static List<LanesCall> in(
+            Collection<Method> callers, Methods methods, Hierarchy hierarchy, Findings findings) {
         List<LanesCall> calls = new ArrayList<>();
         for (Method caller : callers) {
             for (AbstractInsnNode instruction : caller.node().instructions) {
-                if (instruction instanceof MethodInsnNode call && call.owner.equals("idem/api/Lanes") && call.name.equals("forEach")) {
+                if (instruction instanceof MethodInsnNode call
+                        && call.owner.equals("idem/api/Lanes")
+                        && call.name.equals("forEach")) {
                     ClassNode lambda = lambdaOf(call, hierarchy);
                     if (lambda == null) {
                         findings.refuse(
@@ -72,7 +74,8 @@ public record LanesCall(Method caller, MethodInsnNode call, Method loop) {
                 .filter(instruction -> instruction.getOpcode() == Opcodes.GOTO)
                 .findFirst()
                 .orElseThrow();
-        var live = new TreeMap<>(Map.of(COUNT, Type.INT_TYPE, KERNEL, Type.getObjectType(loop.owner().name), LANE, Type.INT_TYPE));
+        var live = new TreeMap<>(
+                Map.of(COUNT, Type.INT_TYPE, KERNEL, Type.getObjectType(loop.owner().name), LANE, Type.INT_TYPE));
         try {
             if (!LoopPlan.isLaneWise(LoopTracer.trace(methods, loop, back.label, live))) {
                 throw new NotVectorizable("one lane may see another, or an operation has no form in vectors");
@@ -92,7 +95,9 @@ public record LanesCall(Method caller, MethodInsnNode call, Method loop) {
         while (before instanceof LabelNode || before instanceof LineNumberNode) {
             before = before.getPrevious();
         }
-        return before instanceof MethodInsnNode creation && Lambdas.isCreation(creation) ? hierarchy.find(creation.owner) : null;
+        return before instanceof MethodInsnNode creation && Lambdas.isCreation(creation)
+                ? hierarchy.find(creation.owner)
+                : null;
     }
 
     private static MethodNode loopOver(ClassNode lambda, MethodInsnNode call) {

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer;
 
-
 import idem.verifier.classes.Method;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.trace.LoopTracer;
@@ -12,7 +11,7 @@ import org.objectweb.asm.tree.LabelNode;
 
 /** Whether a loop can run in vectors. */
 public sealed interface LoopVerdict {
-    /** @param plan for the widest vectors. Each node makes its own. */
+    /** The plan is for the widest vectors. Each node makes its own. */
     record Vectorized(LoopPlan plan) implements LoopVerdict {}
 
     /** The reason is a clause about the loop, such as "it makes an array". */

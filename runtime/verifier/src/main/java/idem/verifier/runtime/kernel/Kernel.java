@@ -1,6 +1,5 @@
 package idem.verifier.runtime.kernel;
 
-
 import idem.verifier.vectorizer.driver.KernelWriter;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.plan.LoopPlan;
@@ -79,22 +78,23 @@ public final class Kernel {
     }
 
     /**
-     * {@return the words to call the {@link #code} with, or null if the loop is to go on by itself}
+     * {@return whether the loop is to call the {@link #code}, for which the workspace is then large enough}
      *
      * @param workspace null on a thread that runs no kernels
      * @param iterations how many the loop would run before its next offer
      */
-    public long @Nullable [] offer(@Nullable Workspace workspace, int iterations) {
-        Ready compiled = ready;
+    public boolean offer(@Nullable Workspace workspace, int iterations) {
         if (workspace == null) {
-            return null;
-        } else if (compiled != null) {
-            return credit >= 0 || workspace.isChosen() ? workspace.words(compiled.words()) : null;
+            return false;
         } else if (!isRequested.get()) {
             addWork(iterations);
-            return EAGER ? offer(workspace, iterations) : null;
         }
-        return null;
+        Ready compiled = ready;
+        if (compiled == null || (credit < 0 && !workspace.isChosen())) {
+            return false;
+        }
+        workspace.reserve(compiled.words());
+        return true;
     }
 
     /** {@return what a {@link KernelWriter} has made} */
@@ -129,7 +129,9 @@ public final class Kernel {
                 .daemon()
                 .inheritInheritableThreadLocals(false)
                 .uncaughtExceptionHandler((_, failure) -> System.getLogger(Kernel.class.getName())
-                        .log(Level.WARNING, "a loop of " + host.getName() + " stays scalar, since compiling it failed: " + failure))
+                        .log(
+                                Level.WARNING,
+                                "a loop of " + host.getName() + " stays scalar, since compiling it failed: " + failure))
                 .start(this::compile);
     }
 

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.driver;
 
-
 import idem.verifier.heap.RawFields;
 import idem.verifier.rewrite.OpaqueOperands;
 import idem.verifier.vectorizer.ir.FieldName;
@@ -30,7 +29,8 @@ final class KernelClass {
             Opcodes.H_INVOKESTATIC,
             Type.getInternalName(MethodHandles.class),
             "classDataAt",
-            MethodType.methodType(Object.class, Lookup.class, String.class, Class.class, int.class).descriptorString(),
+            MethodType.methodType(Object.class, Lookup.class, String.class, Class.class, int.class)
+                    .descriptorString(),
             false);
 
     final GeneratorAdapter code;
@@ -63,7 +63,8 @@ final class KernelClass {
         writer.visit(Opcodes.V25, Opcodes.ACC_FINAL | Opcodes.ACC_SUPER, name, null, OBJECT.getInternalName(), null);
         method.accept(writer);
         try {
-            Lookup defined = MethodHandles.lookup().defineHiddenClassWithClassData(writer.toByteArray(), constants, true);
+            Lookup defined =
+                    MethodHandles.lookup().defineHiddenClassWithClassData(writer.toByteArray(), constants, true);
             MethodType type = MethodType.fromMethodDescriptorString(method.desc, KernelClass.class.getClassLoader());
             return defined.findStatic(defined.lookupClass(), METHOD, type);
         } catch (ReflectiveOperationException e) {
@@ -75,7 +76,12 @@ final class KernelClass {
     void invoke(MethodHandle handle, Runnable arguments) {
         pushConstant(handle, MethodHandle.class);
         arguments.run();
-        code.visitMethodInsn(Opcodes.INVOKEVIRTUAL, Type.getInternalName(MethodHandle.class), "invokeExact", handle.type().descriptorString(), false);
+        code.visitMethodInsn(
+                Opcodes.INVOKEVIRTUAL,
+                Type.getInternalName(MethodHandle.class),
+                "invokeExact",
+                handle.type().descriptorString(),
+                false);
     }
 
     void invokeStatic(Class<?> owner, String name, String descriptor) {
@@ -116,7 +122,8 @@ final class KernelClass {
     }
 
     private Class<?> load(Type type) {
-        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), program).returnType();
+        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), program)
+                .returnType();
     }
 
     void pushConstant(Object value, Class<?> type) {

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Type.LONG_TYPE;
 import static org.objectweb.asm.Type.getMethodDescriptor;
 import static org.objectweb.asm.Type.getType;
 
+import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
@@ -17,13 +18,14 @@ import idem.verifier.vectorizer.x86.Width;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 
 /**
- * Writes {@code int run(long[] words, the loop's local variables...)}:
+ * Writes {@code int run(Workspace workspace, the loop's local variables...)}:
  *
  * <pre>
  * compute the invariants, and return 0 if one of them stops the loop or its limits are too low;
@@ -39,7 +41,7 @@ public final class KernelWriter {
 
     private static final int FIRST_SPECULATIVE_BLOCK = 32;
 
-    /** @param words how long the array that it is given must be */
+    /** The method, and how many words it must be given. */
     public record Compiled(MethodHandle code, int words) {}
 
     private final LoopPlan plan;
@@ -62,16 +64,22 @@ public final class KernelWriter {
         this.body = plan.body();
         this.width = width;
         layout = new Layout(body);
-        owner = new KernelClass(body.descriptor(), program);
+        owner = new KernelClass(descriptorOf(body), program);
         code = owner.code;
         int words = code.newLocal(getType(long[].class));
-        code.loadArg(0);
+        loadFromWorkspace("words", long[].class);
         code.storeLocal(words);
         values = new ScalarCode(owner, words);
         allowed = code.newLocal(INT_TYPE);
         taken = code.newLocal(INT_TYPE);
         planned = code.newLocal(INT_TYPE);
         count = code.newLocal(INT_TYPE);
+    }
+
+    public static String descriptorOf(LoopBody body) {
+        return body.arguments().stream()
+                .map(local -> KernelClass.erased(local.variableType()).getDescriptor())
+                .collect(Collectors.joining("", "(" + Workspace.class.descriptorString(), ")I"));
     }
 
     public static Compiled compile(LoopPlan plan, Width width, ClassLoader program) {
@@ -144,7 +152,8 @@ public final class KernelWriter {
             if (stage.isVector()) {
                 callVectors(stage);
             } else {
-                new ScalarStage(stage, layout, values).write(count, stage.equals(plan.stages().getLast()));
+                new ScalarStage(stage, layout, values)
+                        .write(count, stage.equals(plan.stages().getLast()));
             }
         }
         commit();
@@ -177,8 +186,7 @@ public final class KernelWriter {
             first.writeWord(() -> code.push(layout.parameter(parameter)), parameter);
         }
         owner.invoke(VectorLoop.compile(stage, layout, width), () -> {
-            values.loadWords();
-            toSegment(getType(long[].class));
+            loadFromWorkspace("segment", MemorySegment.class);
             loadCount();
             stage.arrays().forEach((array, type) -> {
                 values.load(array);
@@ -187,6 +195,16 @@ public final class KernelWriter {
         });
         code.visitInsn(Opcodes.L2I);
         code.storeLocal(count);
+    }
+
+    private void loadFromWorkspace(String getter, Class<?> type) {
+        code.loadArg(0);
+        code.visitMethodInsn(
+                Opcodes.INVOKEVIRTUAL,
+                Type.getInternalName(Workspace.class),
+                getter,
+                "()" + type.descriptorString(),
+                false);
     }
 
     private void toSegment(Type array) {
@@ -227,8 +245,14 @@ public final class KernelWriter {
             case Type.FLOAT -> owner.invokeStatic(Subroutines.class, "addFloats", "(D[JII)D");
             default -> {
                 code.push(layout.parameter(sum));
-                owner.pushConstant(OrderedSum.compile(layout.parameter(sum), layout.column(sum), layout, width), MethodHandle.class);
-                owner.invokeStatic(Subroutines.class, "addDoubles", "(D[JIIILjava/lang/invoke/MethodHandle;)D");
+                loadFromWorkspace("segment", MemorySegment.class);
+                owner.pushConstant(
+                        OrderedSum.compile(layout.parameter(sum), layout.column(sum), layout, width),
+                        MethodHandle.class);
+                owner.invokeStatic(
+                        Subroutines.class,
+                        "addDoubles",
+                        "(D[JIIILjava/lang/foreign/MemorySegment;Ljava/lang/invoke/MethodHandle;)D");
             }
         }
         values.store(sum);

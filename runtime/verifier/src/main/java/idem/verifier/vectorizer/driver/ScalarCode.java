@@ -161,7 +161,11 @@ final class ScalarCode {
                 owner.pushClass(node.symbol());
                 owner.invokeStatic(Subroutines.class, "hasClass", "(Ljava/lang/Object;Ljava/lang/Class;)Z");
             }
-            case SELECT -> choose(target -> jumpIf(true, node.operand(0), target), () -> load(node.operand(1)), () -> load(node.operand(2)));
+            case SELECT ->
+                choose(
+                        target -> jumpIf(true, node.operand(0), target),
+                        () -> load(node.operand(1)),
+                        () -> load(node.operand(2)));
             default -> {
                 node.operands().forEach(this::load);
                 applyArithmetic(node);
@@ -175,7 +179,8 @@ final class ScalarCode {
             case ADD -> code.math(GeneratorAdapter.ADD, type);
             case SUBTRACT -> code.math(GeneratorAdapter.SUB, type);
             case MULTIPLY, MULTIPLY_INTS -> code.math(GeneratorAdapter.MUL, type);
-            case DIVIDE, DIVIDE_INTS -> owner.invokeStatic(Subroutines.class, "divide", getMethodDescriptor(type, type, type));
+            case DIVIDE, DIVIDE_INTS ->
+                owner.invokeStatic(Subroutines.class, "divide", getMethodDescriptor(type, type, type));
             case REMAINDER -> owner.invokeStatic(Subroutines.class, "remainder", getMethodDescriptor(type, type, type));
             case AND -> code.math(GeneratorAdapter.AND, type);
             case OR -> code.math(GeneratorAdapter.OR, type);
@@ -184,7 +189,9 @@ final class ScalarCode {
             case NEGATE -> code.math(GeneratorAdapter.NEG, type);
             case ABS, SQRT, FLOOR, CEIL, RINT, MIN, MAX, FMA ->
                 owner.invokeStatic(
-                        Math.class, node.operation().name().toLowerCase(Locale.ROOT), "(" + "D".repeat(node.operands().size()) + ")D");
+                        Math.class,
+                        node.operation().name().toLowerCase(Locale.ROOT),
+                        "(" + "D".repeat(node.operands().size()) + ")D");
             case LONG_TO_INT, DOUBLE_TO_INT -> castThrough(INT_TYPE, node);
             case DOUBLE_TO_FLOAT -> castThrough(FLOAT_TYPE, node);
             case LONG_TO_DOUBLE, SMALL_TO_DOUBLE, DOUBLE_TO_LONG -> castThrough(type, node);
@@ -218,7 +225,8 @@ final class ScalarCode {
             case OWN_STATIC -> {
                 node.operands().forEach(this::load);
                 code.checkCast(getType(StaticField.class));
-                owner.invokeStatic(StaticField.class, "read", getMethodDescriptor(OBJECT, OBJECT, getType(StaticField.class)));
+                owner.invokeStatic(
+                        StaticField.class, "read", getMethodDescriptor(OBJECT, OBJECT, getType(StaticField.class)));
             }
             case LENGTH ->
                 orZero(node, () -> readLength(node), wrong -> {
@@ -226,7 +234,8 @@ final class ScalarCode {
                     code.instanceOf(arrayOf(node));
                     code.ifZCmp(GeneratorAdapter.EQ, wrong);
                 });
-            case LOAD -> orZero(node, () -> readElement(node), wrong -> jumpIfOutside(node.operand(1), node.operand(2), wrong));
+            case LOAD ->
+                orZero(node, () -> readElement(node), wrong -> jumpIfOutside(node.operand(1), node.operand(2), wrong));
             default -> readElement(node);
         }
     }

@@ -62,7 +62,8 @@ final class ScalarStage {
 
         stage.inputs().forEach(input -> values.readWord(() -> pushPlaceIn(input), input));
         stage.where(node -> node.depth() == 1).forEach(this::compute);
-        stage.where(node -> stage.outputs().contains(node) || kept.contains(node)).forEach(this::writeColumn);
+        stage.where(node -> stage.outputs().contains(node) || kept.contains(node))
+                .forEach(this::writeColumn);
         stage.where(Node::isStore).forEach(this::store);
         advance(recurrencesOf(stage));
         inductions.forEach(induction -> advanceInduction(values, induction, () -> code.push(1L)));

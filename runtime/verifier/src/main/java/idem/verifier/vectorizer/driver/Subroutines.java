@@ -52,12 +52,20 @@ final class Subroutines {
     }
 
     /** @param vectors an {@link OrderedSum} of this column, which starts from the word {@code parameter} */
-    static double addDoubles(double start, long[] words, int column, int count, int parameter, MethodHandle vectors) throws Throwable {
+    static double addDoubles(
+            double start,
+            long[] words,
+            int column,
+            int count,
+            int parameter,
+            MemorySegment segment,
+            MethodHandle vectors)
+            throws Throwable {
         double sum = start;
         int added = count & -OrderedSum.CHUNK;
         if (added > 0) {
             words[parameter] = Double.doubleToRawLongBits(sum);
-            sum = Double.longBitsToDouble((long) vectors.invokeExact(MemorySegment.ofArray(words), (long) added));
+            sum = Double.longBitsToDouble((long) vectors.invokeExact(segment, (long) added));
         }
         for (; added < count; added++) {
             sum += Double.longBitsToDouble(words[column + added]);

@@ -106,7 +106,9 @@ public final class Canonicalizer {
     }
 
     private boolean becomesLimit(Node test, boolean holds) {
-        if (test.is(holds ? LESS : EQUAL) && isCounter(test.operand(0)) && test.operand(1).isInvariant()) {
+        if (test.is(holds ? LESS : EQUAL)
+                && isCounter(test.operand(0))
+                && test.operand(1).isInvariant()) {
             keepBelow(copyOf(test.operand(0)), copyOf(test.operand(1)));
             return true;
         } else if (test.is(LESS) && !holds && test.operand(0).isInvariant() && isCounter(test.operand(1))) {
@@ -168,8 +170,7 @@ public final class Canonicalizer {
             return switch (variable.first().variableType().getSort()) {
                 case Type.LONG, Type.DOUBLE -> addend(total, variable);
                 case Type.INT -> total.is(LONG_TO_INT) ? addend(total.operand(0), variable) : Optional.empty();
-                case Type.FLOAT ->
-                    total.is(DOUBLE_TO_FLOAT) ? addend(total.operand(0), variable) : Optional.empty();
+                case Type.FLOAT -> total.is(DOUBLE_TO_FLOAT) ? addend(total.operand(0), variable) : Optional.empty();
                 default -> Optional.empty();
             };
         } else if (!selections.containsKey(total)) {

@@ -128,7 +128,7 @@ public final class Graph {
                 if (bitsOf(operand) <= Integer.SIZE) {
                     yield operand;
                 }
-                yield isConstant ? constant((int) operand.value()) : null;
+                yield isConstant ? constant(operand.value() << Integer.SIZE >> Integer.SIZE) : null;
             }
             case LONG_TO_DOUBLE -> bitsOf(operand) <= 51 ? apply(SMALL_TO_DOUBLE, operand) : null;
             case SMALL_TO_DOUBLE -> isConstant ? doubleConstant((double) operand.value()) : null;
@@ -201,9 +201,12 @@ public final class Graph {
         return switch (node.operation()) {
             case CONSTANT -> Long.SIZE + 1 - Long.numberOfLeadingZeros(node.value() ^ (node.value() >> 63));
             case LONG_TO_INT, DOUBLE_TO_INT, LENGTH -> Integer.SIZE;
-            case AND -> node.operand(1).is(CONSTANT) && node.operand(1).value() >= 0 ? bitsOf(node.operand(1)) : Long.SIZE;
+            case AND ->
+                node.operand(1).is(CONSTANT) && node.operand(1).value() >= 0 ? bitsOf(node.operand(1)) : Long.SIZE;
             case SHIFT_RIGHT_UNSIGNED ->
-                node.operand(1).is(CONSTANT) ? Long.SIZE + 1 - (int) node.operand(1).value() : Long.SIZE;
+                node.operand(1).is(CONSTANT)
+                        ? Long.SIZE + 1 - (int) node.operand(1).value()
+                        : Long.SIZE;
             default -> Long.SIZE;
         };
     }

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** The nodes of one iteration of a loop, in order. */
 public record LoopBody(List<Node> nodes) {
@@ -39,13 +38,6 @@ public record LoopBody(List<Node> nodes) {
     /** {@return the local variables that a kernel takes as its arguments} */
     public List<Node> arguments() {
         return where(node -> node.is(Operation.LOCAL));
-    }
-
-    /** {@return that of a kernel's method, which takes its words and its arguments, and returns a number of iterations} */
-    public String descriptor() {
-        return arguments().stream()
-                .map(local -> local.kind() == Kind.REFERENCE ? "Ljava/lang/Object;" : local.symbol())
-                .collect(Collectors.joining("", "([J", ")I"));
     }
 
     /** {@return the local variables that a kernel hands back} */
@@ -80,7 +72,8 @@ public record LoopBody(List<Node> nodes) {
                     .map(word -> nodes.get(Integer.parseInt(word)))
                     .toList();
             String symbol = URLDecoder.decode(words[3], UTF_8);
-            nodes.add(new Node(nodes.size(), operation, Kind.valueOf(words[1]), Long.parseLong(words[2]), symbol, operands));
+            nodes.add(new Node(
+                    nodes.size(), operation, Kind.valueOf(words[1]), Long.parseLong(words[2]), symbol, operands));
             if (isOpen) {
                 unclosed.put(nodes.getLast(), Integer.valueOf(words[words.length - 1]));
             }

@@ -138,7 +138,9 @@ public final class Node implements Comparable<Node> {
     public @Nullable Node stride() {
         if (!is(PHI) || kind != Kind.LONG) {
             return null;
-        } else if (isCarried() && next().is(LONG_TO_INT) && first().variableType().getSort() == Type.LONG) {
+        } else if (isCarried()
+                && next().is(LONG_TO_INT)
+                && first().variableType().getSort() == Type.LONG) {
             // Its first value may be no int, unlike all the later ones.
             return null;
         }

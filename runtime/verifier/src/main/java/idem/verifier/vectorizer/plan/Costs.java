@@ -21,13 +21,18 @@ record Costs(int lanes) {
     private static final double GATHERED_LANE = 7;
 
     double scalar(Collection<Node> nodes) {
-        return nodes.stream().mapToDouble(node -> scalar(node) * frequency(node, false)).sum();
+        return nodes.stream()
+                .mapToDouble(node -> scalar(node) * frequency(node, false))
+                .sum();
     }
 
     /** {@return what a stage gains by being in vectors} */
     double saving(Stage stage) {
-        long columns = stage.inputs().size() + stage.outputs().stream().filter(output -> !output.is(SUM)).count();
-        double inVectors = stage.nodes().stream().mapToDouble(node -> vector(node) * frequency(node, true)).sum();
+        long columns = stage.inputs().size()
+                + stage.outputs().stream().filter(output -> !output.is(SUM)).count();
+        double inVectors = stage.nodes().stream()
+                .mapToDouble(node -> vector(node) * frequency(node, true))
+                .sum();
         return scalar(stage.nodes()) - inVectors - COLUMN * columns;
     }
 

@@ -105,7 +105,9 @@ final class Dependences {
         return stores.stream().anyMatch(store -> store.operand(0).equals(array))
                 && accesses.stream()
                         .filter(other -> other.operand(0).equals(array))
-                        .anyMatch(other -> other.is(LOAD) || other.is(STORE) || !other.operand(1).equals(access.operand(1)));
+                        .anyMatch(other -> other.is(LOAD)
+                                || other.is(STORE)
+                                || !other.operand(1).equals(access.operand(1)));
     }
 
     private static boolean hasVectorForm(Node node) {
@@ -114,7 +116,9 @@ final class Dependences {
             case DIVIDE -> node.kind() == Kind.DOUBLE;
             // Native code can't be handed an array of booleans.
             case LOAD, LOAD_NEXT ->
-                node.operand(0).isInvariant() && node.kind() != Kind.REFERENCE && node.elementType().getSort() != Type.BOOLEAN;
+                node.operand(0).isInvariant()
+                        && node.kind() != Kind.REFERENCE
+                        && node.elementType().getSort() != Type.BOOLEAN;
             case STORE_NEXT -> node.elementType().getSort() >= Type.INT;
             default -> true;
         };
@@ -123,7 +127,9 @@ final class Dependences {
     private static Set<Node> closure(Node start, Map<Node, Set<Node>> edges) {
         Set<Node> reached = new HashSet<>(Set.of(start));
         for (var pending = new ArrayDeque<>(reached); !pending.isEmpty(); ) {
-            edges.getOrDefault(pending.pop(), Set.of()).stream().filter(reached::add).forEach(pending::push);
+            edges.getOrDefault(pending.pop(), Set.of()).stream()
+                    .filter(reached::add)
+                    .forEach(pending::push);
         }
         return reached;
     }

@@ -46,7 +46,9 @@ final class Distribution {
     List<Stage> stages() {
         while (true) {
             List<Stage> stages = distribute();
-            Optional<Stage> loss = stages.stream().filter(stage -> stage.isVector() && costs.saving(stage) <= 0).findFirst();
+            Optional<Stage> loss = stages.stream()
+                    .filter(stage -> stage.isVector() && costs.saving(stage) <= 0)
+                    .findFirst();
             if (loss.isEmpty()) {
                 return stages;
             }
@@ -69,7 +71,8 @@ final class Distribution {
         SortedMap<Integer, Set<Node>> byLevel = new TreeMap<>();
         for (Node unit : dependences.units()) {
             if (!dependences.isRecomputed(unit)) {
-                byLevel.computeIfAbsent(last.contains(unit) ? lastLevel : levelOf(unit), _ -> new HashSet<>()).add(unit);
+                byLevel.computeIfAbsent(last.contains(unit) ? lastLevel : levelOf(unit), _ -> new HashSet<>())
+                        .add(unit);
             }
         }
         List<Stage> stages = new ArrayList<>();
@@ -82,14 +85,16 @@ final class Distribution {
     }
 
     private int earliestLevel(Node unit) {
-        int level = dependences.needsOf(unit).stream().mapToInt(this::levelOf).max().orElse(0);
+        int level =
+                dependences.needsOf(unit).stream().mapToInt(this::levelOf).max().orElse(0);
         if (dependences.isRecomputed(unit)) {
             return level;
         } else if (serial.contains(unit)) {
             return level + level % 2;
         }
         // What has no result is not worth a stage of its own.
-        boolean staysWithOperand = unit.kind() == Kind.VOID && !dependences.needsOf(unit).stream().allMatch(dependences::isRecomputed);
+        boolean staysWithOperand =
+                unit.kind() == Kind.VOID && !dependences.needsOf(unit).stream().allMatch(dependences::isRecomputed);
         return staysWithOperand ? level : level | 1;
     }
 
@@ -108,12 +113,9 @@ final class Distribution {
             for (Node operand : stride == null ? node.operands() : List.of(stride)) {
                 if (operand.isInvariant()) {
                     invariants.add(operand);
-                } else if (operand.is(ITERATION) || nodes.contains(operand)) {
-                    continue;
-                } else if (dependences.isRecomputed(operand)) {
-                    nodes.add(operand);
+                } else if (dependences.isRecomputed(operand) && nodes.add(operand)) {
                     pending.push(operand);
-                } else {
+                } else if (!operand.is(ITERATION) && !nodes.contains(operand)) {
                     inputs.add(operand);
                 }
             }

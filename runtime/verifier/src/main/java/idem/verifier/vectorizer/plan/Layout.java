@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.plan;
 
-
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import java.util.HashMap;

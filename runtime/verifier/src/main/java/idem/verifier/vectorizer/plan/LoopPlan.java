@@ -21,16 +21,21 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
 
     public static LoopPlan of(LoopBody body, int lanes) {
         var costs = new Costs(lanes);
-        LoopBody repeated = LoopBody.of(body.where(node -> node.isCarried() || (node.kind() == Kind.VOID && !node.is(LIMIT))));
+        LoopBody repeated =
+                LoopBody.of(body.where(node -> node.isCarried() || (node.kind() == Kind.VOID && !node.is(LIMIT))));
         List<Stage> stages = new Distribution(repeated, costs).stages();
-        double saving = stages.stream().filter(Stage::isVector).mapToDouble(costs::saving).sum();
+        double saving = stages.stream()
+                .filter(Stage::isVector)
+                .mapToDouble(costs::saving)
+                .sum();
         return new LoopPlan(body, stages, costs.scalar(repeated.nodes()), saving);
     }
 
     /** {@return whether all of a loop could run in one vector stage} */
     public static boolean isLaneWise(LoopBody body) {
         var dependences = new Dependences(body);
-        return dependences.serialUnits().isEmpty() && dependences.unitsOrderedByMemory().isEmpty();
+        return dependences.serialUnits().isEmpty()
+                && dependences.unitsOrderedByMemory().isEmpty();
     }
 
     public boolean isProfitable() {
@@ -47,6 +52,7 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     public boolean isSpeculative() {
         return stages.stream()
                 .dropWhile(stage -> !stage.isVector())
-                .anyMatch(stage -> !stage.isVector() && !stage.where(node -> node.is(STOP)).isEmpty());
+                .anyMatch(stage ->
+                        !stage.isVector() && !stage.where(node -> node.is(STOP)).isEmpty());
     }
 }

@@ -32,7 +32,8 @@ import org.objectweb.asm.Type;
  * @param inputs what it reads from columns
  * @param outputs what it writes to columns
  */
-public record Stage(boolean isVector, List<Node> nodes, List<Node> invariants, List<Node> inputs, SortedSet<Node> outputs) {
+public record Stage(
+        boolean isVector, List<Node> nodes, List<Node> invariants, List<Node> inputs, SortedSet<Node> outputs) {
     public List<Node> where(Predicate<Node> test) {
         return nodes.stream().filter(test).toList();
     }
@@ -70,7 +71,8 @@ public record Stage(boolean isVector, List<Node> nodes, List<Node> invariants, L
             Node part = pending.pop();
             if (part.isInvariant() || !seen.add(part)) {
                 continue;
-            } else if (part.is(PHI) && part.operand(0).is(REPEAT)) {
+            }
+            if (part.is(PHI) && part.operand(0).is(REPEAT)) {
                 pending.addAll(List.of(part.first(), part.next()));
             } else if (part.is(ITERATION) || part.is(RESULT) || part.isLoop()) {
                 return false;

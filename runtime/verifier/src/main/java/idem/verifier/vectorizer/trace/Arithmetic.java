@@ -102,15 +102,17 @@ record Arithmetic(Graph graph) {
 
     /** {@return a long or a double, cut or rounded to fit a variable of the type} */
     Symbol narrowed(Type type, Node value) {
-        return new Computed(type, switch (type.getSort()) {
-            case Type.BOOLEAN -> graph.apply(AND, value, 1);
-            case Type.BYTE -> signExtended(value, Byte.SIZE);
-            case Type.SHORT -> signExtended(value, Short.SIZE);
-            case Type.CHAR -> graph.apply(AND, value, Character.MAX_VALUE);
-            case Type.INT -> graph.apply(LONG_TO_INT, value);
-            case Type.FLOAT -> graph.apply(DOUBLE_TO_FLOAT, value);
-            default -> value;
-        });
+        return new Computed(
+                type,
+                switch (type.getSort()) {
+                    case Type.BOOLEAN -> graph.apply(AND, value, 1);
+                    case Type.BYTE -> signExtended(value, Byte.SIZE);
+                    case Type.SHORT -> signExtended(value, Short.SIZE);
+                    case Type.CHAR -> graph.apply(AND, value, Character.MAX_VALUE);
+                    case Type.INT -> graph.apply(LONG_TO_INT, value);
+                    case Type.FLOAT -> graph.apply(DOUBLE_TO_FLOAT, value);
+                    default -> value;
+                });
     }
 
     /** {@return what the JVM makes of a value that is stored or returned as the type} It cuts ints to the smaller types. */
@@ -158,7 +160,10 @@ record Arithmetic(Graph graph) {
             case Opcodes.IDIV -> graph.apply(isInt || areInts(left, right) ? DIVIDE_INTS : DIVIDE, left, right);
             default ->
                 isInt
-                        ? graph.apply(SUBTRACT, left, graph.apply(MULTIPLY_INTS, graph.apply(DIVIDE_INTS, left, right), right))
+                        ? graph.apply(
+                                SUBTRACT,
+                                left,
+                                graph.apply(MULTIPLY_INTS, graph.apply(DIVIDE_INTS, left, right), right))
                         : graph.apply(REMAINDER, left, right);
         };
     }
@@ -168,7 +173,7 @@ record Arithmetic(Graph graph) {
     }
 
     private static boolean isZeroOrOne(Node value, int depth) {
-        return value.is(SELECT) && depth > 0
+        return (value.is(SELECT) && depth > 0)
                 ? isZeroOrOne(value.operand(1), depth - 1) && isZeroOrOne(value.operand(2), depth - 1)
                 : value.isConstant(0) || value.isConstant(1);
     }
@@ -184,7 +189,12 @@ record Arithmetic(Graph graph) {
         }
         long dropped = -1L >>> DOUBLE_DIGITS;
         Node sticky = graph.apply(ADD, graph.apply(AND, value, dropped), dropped);
-        Node excess = graph.apply(SHIFT_RIGHT_UNSIGNED, graph.apply(ADD, value, 1L << DOUBLE_DIGITS), DOUBLE_DIGITS + 1);
-        return graph.apply(SELECT, graph.apply(EQUAL, excess, 0), value, graph.apply(AND, graph.apply(OR, value, sticky), ~dropped));
+        Node excess =
+                graph.apply(SHIFT_RIGHT_UNSIGNED, graph.apply(ADD, value, 1L << DOUBLE_DIGITS), DOUBLE_DIGITS + 1);
+        return graph.apply(
+                SELECT,
+                graph.apply(EQUAL, excess, 0),
+                value,
+                graph.apply(AND, graph.apply(OR, value, sticky), ~dropped));
     }
 }

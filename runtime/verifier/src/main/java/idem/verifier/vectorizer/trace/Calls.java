@@ -24,6 +24,7 @@ import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,9 @@ record Calls(Walker walker, State state, Effects effects) {
             return result != null ? result : enter(call, arguments);
         } catch (NotVectorizable inside) {
             // A user can do nothing about the inside of the platform's code.
-            throw Hierarchy.isPlatform(call.owner) && !call.itf && !walker.isExhausted() ? Methods.refusal(call) : inside;
+            throw Hierarchy.isPlatform(call.owner) && !call.itf && !walker.isExhausted()
+                    ? Methods.refusal(call)
+                    : inside;
         }
     }
 
@@ -86,11 +89,14 @@ record Calls(Walker walker, State state, Effects effects) {
             case "java/lang/Object.getClass" ->
                 arguments.getFirst() instanceof Symbol.Temporary made ? new Symbol.ClassLiteral(made.type()) : null;
             case ATOMIC_LONG + ".compareAndSet" -> compareAndSet(arguments);
-            case RUNTIME + "Allocations.use" -> Symbol.UNKNOWN;
+            case RUNTIME + "Allocations.use" -> Unknown.VALUE;
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
             case RUNTIME + "StaticField.read" -> arguments.size() == 2 ? apply(OWN_STATIC, call, arguments) : null;
-            default -> call.owner.startsWith("java/lang/FdLibm$") && call.name.equals("compute") ? costly(call, arguments) : null;
+            default ->
+                call.owner.startsWith("java/lang/FdLibm$") && call.name.equals("compute")
+                        ? costly(call, arguments)
+                        : null;
         };
     }
 
@@ -112,7 +118,8 @@ record Calls(Walker walker, State state, Effects effects) {
     /** Enters a long function of doubles. Under a branch, it is skipped whenever no lane takes that branch. */
     private Symbol costly(MethodInsnNode call, List<? extends Symbol> arguments) {
         boolean isUnderBranch = state.path.stream().anyMatch(condition -> !condition.isLoop());
-        if (!isUnderBranch || arguments.stream().allMatch(argument -> argument.node().isInvariant())) {
+        if (!isUnderBranch
+                || arguments.stream().allMatch(argument -> argument.node().isInvariant())) {
             return enter(call, arguments);
         }
         Graph graph = walker.graph;
@@ -122,7 +129,11 @@ record Calls(Walker walker, State state, Effects effects) {
         inside.path = List.of(once);
         Effects inner = effects.inside(once);
         Symbol result = new Calls(walker, inside, inner)
-                .enter(call, arguments.stream().map(argument -> confined(argument, once)).toList());
+                .enter(
+                        call,
+                        arguments.stream()
+                                .map(argument -> confined(argument, once))
+                                .toList());
         Node value = graph.open(PHI, once, graph.doubleConstant(0));
         value.close(result.node());
         Node stopped = graph.open(PHI, once, graph.constant(false));

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.trace;
 
-
 import idem.verifier.classes.Method;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -100,7 +99,8 @@ final class ControlFlow {
     /** {@return one state for each instruction that the edges lead to} */
     static SortedMap<Integer, State> merge(List<Edge> edges) {
         Map<Integer, List<State>> arriving = new TreeMap<>();
-        edges.forEach(edge -> arriving.computeIfAbsent(edge.target(), _ -> new ArrayList<>()).add(edge.state()));
+        edges.forEach(edge ->
+                arriving.computeIfAbsent(edge.target(), _ -> new ArrayList<>()).add(edge.state()));
         SortedMap<Integer, State> merged = new TreeMap<>();
         arriving.forEach((target, states) -> merged.put(target, State.merge(states)));
         return merged;

@@ -66,7 +66,8 @@ final class Effects {
         } else if (condition.isInvariant()) {
             roots.add(graph.apply(STOP, condition));
         } else {
-            Node lanes = state.path.contains(condition) ? state.condition() : graph.apply(AND, state.condition(), condition);
+            Node lanes =
+                    state.path.contains(condition) ? state.condition() : graph.apply(AND, state.condition(), condition);
             if (scope.isLoop()) {
                 stopped = graph.apply(OR, stopped, lanes);
             } else {
@@ -80,7 +81,12 @@ final class Effects {
             throw new NotVectorizable("a loop inside it stores into an array");
         }
         // The serial number keeps apart two stores that are alike, since another may come between them.
-        roots.add(graph.node(STORE, Kind.VOID, roots.size(), type.getDescriptor(), List.of(array, index, value, state.condition(), scope)));
+        roots.add(graph.node(
+                STORE,
+                Kind.VOID,
+                roots.size(),
+                type.getDescriptor(),
+                List.of(array, index, value, state.condition(), scope)));
     }
 
     /** {@return what a load gives, in view of the stores so far in this iteration} */

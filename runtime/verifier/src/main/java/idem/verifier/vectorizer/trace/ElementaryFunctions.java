@@ -6,13 +6,13 @@ import static java.lang.Math.abs;
 import static java.lang.Math.floor;
 
 /**
- * What kernels compute in place of {@link StrictMath}'s functions, with the same bits. The tracer reads this class's bytecode.
+ * What nodes compute in place of {@link StrictMath}'s functions, with the same bits. The tracer reads this class's bytecode.
  *
  * <p>{@code StrictMath} is defined by the algorithms of Sun's fdlibm 5.3, so the constants and the order of the roundings are
- * those. A vector takes both ways of every branch, so cases are folded into one formula wherever that rounds alike. Rare
- * arguments throw, which in a kernel leaves the iteration to the program's own loop.
+ * those. A vector takes both ways of every branch, so cases are folded into one formula wherever that rounds alike.
+ * Each function gives NaN for the rare arguments that its formula does not cover.
  */
-final class ElementaryFunctions {
+public final class ElementaryFunctions {
     private static final long SIGN = Long.MIN_VALUE;
     private static final long HIGH_WORD = -1L << 32;
     private static final long ONE = 0x3FF0_0000_0000_0000L;
@@ -28,10 +28,12 @@ final class ElementaryFunctions {
 
     private ElementaryFunctions() {}
 
-    static double exp(double x) {
+    public static double exp(double x) {
         double size = abs(x);
         boolean underflows = x < -746;
-        require((underflows ? 0 : size) < 708);
+        if (!((underflows ? 0 : size) < 708)) {
+            return rare();
+        }
         double twos = size < 0x1.62e43p-2 ? 0 : timesSign(floor(0x1.71547652b82fep0 * size + 0.5), x);
         double high = x - twos * LN2_HIGH;
         double low = twos * LN2_LOW;
@@ -41,9 +43,13 @@ final class ElementaryFunctions {
         return underflows ? 0 : scaled(power, twos);
     }
 
-    static double log(double x) {
-        require(x >= Double.MIN_NORMAL);
-        require(x <= Double.MAX_VALUE);
+    public static double log(double x) {
+        if (!(x >= Double.MIN_NORMAL)) {
+            return rare();
+        }
+        if (!(x <= Double.MAX_VALUE)) {
+            return rare();
+        }
         long bits = doubleToRawLongBits(x);
         long fraction = (bits >>> 32) & 0xF_FFFF;
         long exponent = (bits + (0x9_5F64L << 32)) >>> 52;
@@ -68,23 +74,29 @@ final class ElementaryFunctions {
         return twos * LN2_HIGH - (correction - f);
     }
 
-    static double sin(double x) {
+    public static double sin(double x) {
         return timesSign(shiftedSine(abs(x), 0), x);
     }
 
-    static double cos(double x) {
+    public static double cos(double x) {
         return shiftedSine(abs(x), 1);
     }
 
-    static double pow(double x, double y) {
+    public static double pow(double x, double y) {
         if (y == 2) {
             return x * x;
         }
         boolean vanishes = doubleToRawLongBits(x) == 0 && y > 0;
         double size = vanishes ? 1 : abs(x);
-        require((floor(y) == y ? size : timesSign(size, x)) >= Double.MIN_NORMAL);
-        require(size <= Double.MAX_VALUE);
-        require(abs(y) <= 0x1p31);
+        if (!((floor(y) == y ? size : timesSign(size, x)) >= Double.MIN_NORMAL)) {
+            return rare();
+        }
+        if (!(size <= Double.MAX_VALUE)) {
+            return rare();
+        }
+        if (!(abs(y) <= 0x1p31)) {
+            return rare();
+        }
         double power;
         if (y == 0.5) {
             power = Math.sqrt(size);
@@ -101,14 +113,18 @@ final class ElementaryFunctions {
 
     /** {@return the sine of an angle that is not negative, plus so many right angles} */
     private static double shiftedSine(double angle, long rightAngles) {
-        require(angle < 0x1.921fcp20);
+        if (!(angle < 0x1.921fcp20)) {
+            return rare();
+        }
         boolean isSmall = angle < FIRST_REDUCED;
         double quadrants = isSmall ? 0 : floor(angle * 0x1.45f306dc9c883p-1 + 0.5);
         double rough = angle - quadrants * 0x1.921fb544p0;
         double excess = quadrants * 0x1.0b4611a626331p-34;
         double x = rough - excess;
         // So close to a right angle, more digits of pi are needed.
-        require(abs(x) >= angle * 0x1p-16);
+        if (!(abs(x) >= angle * 0x1p-16)) {
+            return rare();
+        }
         double tail = (rough - x) - excess;
         long quadrant = doubleToRawLongBits(quadrants + SHIFTER) + rightAngles;
         double value = (quadrant & 1) == 0 ? reducedSine(x, tail, isSmall) : reducedCosine(x, tail);
@@ -129,7 +145,8 @@ final class ElementaryFunctions {
     private static double reducedCosine(double x, double tail) {
         double z = x * x;
         double late = -0x1.27e4f809c52adp-22 + z * (0x1.1ee9ebdb4b1c4p-29 + z * -0x1.8fae9be8838d4p-37);
-        double series = z * (0x1.555555555554cp-5 + z * (-0x1.6c16c16c15177p-10 + z * (0x1.a01a019cb159p-16 + z * late)));
+        double series =
+                z * (0x1.555555555554cp-5 + z * (-0x1.6c16c16c15177p-10 + z * (0x1.a01a019cb159p-16 + z * late)));
         double size = longBitsToDouble(doubleToRawLongBits(x) & (HIGH_WORD & ~SIGN));
         double quarter = size > 0.78125 ? 0.28125 : 0.25 * size;
         double split = size < 0x1.33333p-2 ? 0 : quarter;
@@ -149,12 +166,14 @@ final class ElementaryFunctions {
         double inverse = 1 / (m + centre);
         double s = distance * inverse;
         double sHead = head(s);
-        double sumHead = longBitsToDouble(((reduced >>> 1) & HIGH_WORD) + (isUpper ? 0x200C_0000L << 32 : 0x2008_0000L << 32));
+        double sumHead =
+                longBitsToDouble(((reduced >>> 1) & HIGH_WORD) + (isUpper ? 0x200C_0000L << 32 : 0x2008_0000L << 32));
         double sTail = inverse * ((distance - sHead * sumHead) - sHead * (m - (sumHead - centre)));
 
         double z = s * s;
         double late = 0x1.17460a91d4101p-2 + z * (0x1.d864a93c9db65p-3 + z * 0x1.a7e284a454eefp-3);
-        double series = z * z * (0x1.3333333333303p-1 + z * (0x1.b6db6db6fabffp-2 + z * (0x1.55555518f264dp-2 + z * late)));
+        double series =
+                z * z * (0x1.3333333333303p-1 + z * (0x1.b6db6db6fabffp-2 + z * (0x1.55555518f264dp-2 + z * late)));
         series += sTail * (sHead + s);
         double square = sHead * sHead;
         double factorHead = head(3 + square + series);
@@ -165,7 +184,9 @@ final class ElementaryFunctions {
         double productHead = head(most + rest);
         double productTail = rest - (productHead - most);
         double high = 0x1.ec709ep-1 * productHead;
-        double low = -0x1.e2fe0145b01f5p-28 * productHead + productTail * 0x1.ec709dc3a03fdp-1 + (isUpper ? 0x1.cfdeb43cfd006p-27 : 0);
+        double low = -0x1.e2fe0145b01f5p-28 * productHead
+                + productTail * 0x1.ec709dc3a03fdp-1
+                + (isUpper ? 0x1.cfdeb43cfd006p-27 : 0);
         double ofCentre = isUpper ? 0x1.2b8034p-1 : 0;
         double twos = unbiased(exponent);
         double logHead = head(high + low + ofCentre + twos);
@@ -176,7 +197,9 @@ final class ElementaryFunctions {
     private static double powerOfTwo(double high, double low) {
         double sum = low + high;
         double size = head(abs(sum));
-        require(size < 1020);
+        if (!(size < 1020)) {
+            return rare();
+        }
         double twos = size > 0.5 ? timesSign(floor(size + 0.5), sum) : 0;
         double fraction = high - twos;
         double rounded = head(low + fraction);
@@ -214,9 +237,8 @@ final class ElementaryFunctions {
         return longBitsToDouble(doubleToRawLongBits(x) ^ sign);
     }
 
-    private static void require(boolean isCommon) {
-        if (!isCommon) {
-            throw new ArithmeticException("a rare argument");
-        }
+    /** A kernel stops where this is called, and leaves the iteration to the program's own loop. */
+    private static double rare() {
+        return Double.NaN;
     }
 }

@@ -11,6 +11,7 @@ import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
 import idem.verifier.vectorizer.trace.Symbol.Temporary;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +60,7 @@ final class Heap {
         boolean isDecided = first instanceof Temporary
                 || second instanceof Temporary
                 || (first instanceof Symbol.ClassLiteral && second instanceof Symbol.ClassLiteral);
-        return isDecided && !List.of(first, second).contains(Symbol.UNKNOWN)
+        return isDecided && !List.of(first, second).contains(Unknown.VALUE)
                 ? graph.constant(first.equals(second))
                 : graph.apply(SAME, first.node(), second.node());
     }
@@ -89,19 +90,26 @@ final class Heap {
 
     Symbol load(Symbol array, Node index, State state, Effects effects) {
         String descriptor = array.type().getDescriptor();
-        List<Node> operands = new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
+        List<Node> operands =
+                new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
         if (written.contains(new Written(array.node(), descriptor))) {
             operands.add(graph.iteration());
         }
         Type element = elementOf(array);
-        return new Computed(element, effects.forwardStores(graph.node(LOAD, Kind.of(element), 0, descriptor, operands)));
+        return new Computed(
+                element, effects.forwardStores(graph.node(LOAD, Kind.of(element), 0, descriptor, operands)));
     }
 
     void store(Symbol array, Node index, Symbol value, State state, Effects effects) {
         var _ = checkedLength(array, index, state, effects);
         Type element = elementOf(array);
         noteWrite(array.node(), array.type().getDescriptor(), element);
-        effects.store(array.type(), array.node(), index, arithmetic.assigned(element, value).node(), state);
+        effects.store(
+                array.type(),
+                array.node(),
+                index,
+                arithmetic.assigned(element, value).node(),
+                state);
     }
 
     private Node checkedLength(Symbol array, Node index, State state, Effects effects) {

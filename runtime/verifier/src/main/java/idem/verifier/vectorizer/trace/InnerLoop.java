@@ -20,6 +20,7 @@ import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.trace.ControlFlow.Edge;
 import idem.verifier.vectorizer.trace.State.Place;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +66,8 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
         Node count = exits.size() == 1 ? countOf(exits.firstEntry().getValue()) : null;
         List<Edge> edges = count == null
                 ? closeMasked(next, exits)
-                : List.of(new Edge(exits.firstKey(), closeCounted(count, exits.firstEntry().getValue())));
+                : List.of(new Edge(
+                        exits.firstKey(), closeCounted(count, exits.firstEntry().getValue())));
         // This also keeps a loop that has no other result, but may never end.
         if (count == null || !stopped.isConstant(0)) {
             outer.stopIf(graph.apply(RESULT, everStopped), entry);
@@ -75,7 +77,9 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
 
     /** {@return how often the loop runs, if that is the same for all lanes and it is left before anything has changed} */
     private @Nullable Node countOf(State exit) {
-        if (exit.path.size() != 2 || !placesSetInside(exit).stream().allMatch(place -> exit.get(place).node().is(PHI))) {
+        if (exit.path.size() != 2
+                || !placesSetInside(exit).stream()
+                        .allMatch(place -> exit.get(place).node().is(PHI))) {
             return null;
         }
         Node leaves = exit.path.getLast();
@@ -147,13 +151,14 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
         for (Place place : placesSetInside(exit)) {
             Symbol value = exit.get(place);
             boolean isReference = value.node().kind() == Kind.REFERENCE;
-            exit.set(place, isReference ? Symbol.UNKNOWN : new Computed(value.type(), replacement.apply(value.node())));
+            exit.set(place, isReference ? Unknown.VALUE : new Computed(value.type(), replacement.apply(value.node())));
         }
     }
 
     private List<Place> placesSetInside(State exit) {
         return exit.places().stream()
-                .filter(place -> exit.get(place) instanceof Computed value && loop.equals(value.node().scope()))
+                .filter(place -> exit.get(place) instanceof Computed value
+                        && loop.equals(value.node().scope()))
                 .toList();
     }
 }

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.trace;
 
-
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import idem.verifier.vectorizer.ir.Canonicalizer;
@@ -30,7 +29,10 @@ public final class LoopTracer {
         var walker = new Walker(methods);
         var entry = new State(walker.graph, Walker.emptyFrame(method));
         live.forEach((slot, type) -> entry.frame.setLocal(
-                slot, new Computed(type, walker.graph.node(Operation.LOCAL, Kind.of(type), slot, type.getDescriptor(), List.of()))));
+                slot,
+                new Computed(
+                        type,
+                        walker.graph.node(Operation.LOCAL, Kind.of(type), slot, type.getDescriptor(), List.of()))));
         LoopBody body;
         try {
             ControlFlow flow = methods.flowOf(method);
@@ -51,7 +53,8 @@ public final class LoopTracer {
             var effects = new Effects(walker.graph);
             int knownWrites = walker.heap.knownWrites();
             State start = variables.begin(effects.scope());
-            State next = ControlFlow.merge(walker.walk(flow, head, Walker.Region.VECTORIZED_LOOP, start, effects)).get(head);
+            State next = ControlFlow.merge(walker.walk(flow, head, Walker.Region.VECTORIZED_LOOP, start, effects))
+                    .get(head);
             if (next == null) {
                 throw new NotVectorizable("it never repeats");
             } else if (variables.end(next) && walker.heap.knownWrites() == knownWrites) {

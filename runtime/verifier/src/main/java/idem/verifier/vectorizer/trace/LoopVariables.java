@@ -1,11 +1,11 @@
 package idem.verifier.vectorizer.trace;
 
-
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.trace.State.Place;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,7 +47,7 @@ final class LoopVariables {
             phis.put(place, phi);
             head.set(place, new Computed(first.type(), phi));
         }
-        lost.forEach(place -> head.set(place, Symbol.UNKNOWN));
+        lost.forEach(place -> head.set(place, Unknown.VALUE));
         return head.copy();
     }
 
@@ -60,7 +60,7 @@ final class LoopVariables {
             }
             if (State.areLikeNumbers(head.get(place), next.get(place))) {
                 isComplete &= !numbers.add(place);
-            } else if (!head.get(place).equals(Symbol.UNKNOWN)) {
+            } else if (!head.get(place).equals(Unknown.VALUE)) {
                 numbers.remove(place);
                 lost.add(place);
                 isComplete = false;

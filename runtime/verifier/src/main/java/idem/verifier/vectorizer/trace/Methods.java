@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.trace;
 
-
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.vectorizer.ir.FieldName;
@@ -93,7 +92,8 @@ public final class Methods {
         Hierarchy.Field field = hierarchy.resolve(access);
         boolean isStatic = access.getOpcode() == Opcodes.GETSTATIC;
         if (field == null || isStatic != ((field.node().access & Opcodes.ACC_STATIC) != 0)) {
-            throw new NotVectorizable("it uses the missing field " + Method.shortName(access.owner) + "." + access.name);
+            throw new NotVectorizable(
+                    "it uses the missing field " + Method.shortName(access.owner) + "." + access.name);
         }
         return new FieldName(field.owner().name, access.name, Type.getType(access.desc));
     }
@@ -122,7 +122,8 @@ public final class Methods {
         classes.forEach(receiver -> targets.add(hierarchy.select(receiver, named)));
         ClassNode declared = hierarchy.find(type);
         // The engine and the JDK implement interfaces too, but only the program extends its own classes.
-        boolean isClosed = declared != null && !Hierarchy.isPlatform(type) && (declared.access & Opcodes.ACC_INTERFACE) == 0;
+        boolean isClosed =
+                declared != null && !Hierarchy.isPlatform(type) && (declared.access & Opcodes.ACC_INTERFACE) == 0;
         if (targets.size() != 1 || (!isClosed && classes.size() != 1)) {
             throw refusal(call);
         }
@@ -159,7 +160,9 @@ public final class Methods {
                             : null;
                 }
             };
-            classFiles.computeIfAbsent(owner, Methods::open).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+            classFiles
+                    .computeIfAbsent(owner, Methods::open)
+                    .accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
             return new Method(type, type.methods.getFirst());
         });
     }

@@ -9,6 +9,7 @@ import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -96,7 +97,8 @@ final class State {
         while (rest.size() > 1) {
             int closest = 1;
             for (int next = 2; next < rest.size(); next++) {
-                if (rest.get(next).sharedPath(rest.get(next - 1)) >= rest.get(closest).sharedPath(rest.get(closest - 1))) {
+                if (rest.get(next).sharedPath(rest.get(next - 1))
+                        >= rest.get(closest).sharedPath(rest.get(closest - 1))) {
                     closest = next;
                 }
             }
@@ -122,7 +124,7 @@ final class State {
         }
         return areLikeNumbers(ifTrue, ifFalse)
                 ? new Computed(ifTrue.type(), graph.apply(SELECT, condition, ifTrue.node(), ifFalse.node()))
-                : Symbol.UNKNOWN;
+                : Unknown.VALUE;
     }
 
     static boolean areLikeNumbers(Symbol first, Symbol second) {
@@ -138,7 +140,8 @@ final class State {
 
     private int sharedPath(State other) {
         int shared = 0;
-        while (shared < Math.min(path.size(), other.path.size()) && path.get(shared).equals(other.path.get(shared))) {
+        while (shared < Math.min(path.size(), other.path.size())
+                && path.get(shared).equals(other.path.get(shared))) {
             shared++;
         }
         return shared;

@@ -6,8 +6,6 @@ import org.objectweb.asm.tree.analysis.Value;
 
 /** What the tracer knows of a variable or an operand. */
 sealed interface Symbol extends Value {
-    Symbol UNKNOWN = new Unknown();
-
     /** A value that the kernel computes, with the type that the program gives it. */
     record Computed(Type type, Node node) implements Symbol {
         public Computed {
@@ -29,7 +27,9 @@ sealed interface Symbol extends Value {
     record Comparison(Node left, Node right, int unordered) implements Symbol {}
 
     /** What no kernel can use: an unset variable, or one that holds different objects on different paths. */
-    record Unknown() implements Symbol {}
+    enum Unknown implements Symbol {
+        VALUE
+    }
 
     default Type type() {
         return Type.getType(Object.class);

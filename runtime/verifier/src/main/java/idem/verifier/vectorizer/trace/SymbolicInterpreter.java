@@ -12,6 +12,7 @@ import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.trace.Symbol.Comparison;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -79,7 +80,8 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
             case Opcodes.INSTANCEOF ->
                 new Computed(
                         Type.INT_TYPE,
-                        graph.apply(SELECT, isInstance(value, typeIn(instruction)), graph.constant(1), graph.constant(0)));
+                        graph.apply(
+                                SELECT, isInstance(value, typeIn(instruction)), graph.constant(1), graph.constant(0)));
             case Opcodes.PUTSTATIC -> throw new NotVectorizable("it sets a static field");
             case Opcodes.NEWARRAY, Opcodes.ANEWARRAY -> throw new NotVectorizable("it makes an array");
             case Opcodes.MONITORENTER, Opcodes.MONITOREXIT -> throw new NotVectorizable("it takes a lock");
@@ -96,7 +98,7 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
         return switch (opcode) {
             case Opcodes.PUTFIELD -> {
                 heap.putField(first, fieldIn(instruction), second, state, effects);
-                yield Symbol.UNKNOWN;
+                yield Unknown.VALUE;
             }
             case Opcodes.LCMP -> new Comparison(first.node(), second.node(), 0);
             case Opcodes.FCMPL, Opcodes.DCMPL -> new Comparison(first.node(), second.node(), -1);
@@ -115,7 +117,7 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
     @Override
     public Symbol ternaryOperation(AbstractInsnNode instruction, Symbol array, Symbol index, Symbol value) {
         heap.store(array, index.node(), value, state, effects);
-        return Symbol.UNKNOWN;
+        return Unknown.VALUE;
     }
 
     @Override
@@ -129,12 +131,12 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
 
     @Override
     public Symbol newValue(@Nullable Type type) {
-        return Symbol.UNKNOWN;
+        return Unknown.VALUE;
     }
 
     @Override
     public Symbol copyOperation(AbstractInsnNode instruction, Symbol value) {
-        if (value.equals(Symbol.UNKNOWN)) {
+        if (value.equals(Unknown.VALUE)) {
             throw new NotVectorizable("it chooses between objects, or passes one from iteration to iteration");
         }
         return value;

@@ -10,6 +10,7 @@ import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.trace.ControlFlow.Edge;
 import idem.verifier.vectorizer.trace.Symbol.Comparison;
+import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,6 +27,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.analysis.Frame;
 
@@ -34,7 +36,7 @@ final class Walker {
     /** Each loop is traced at least twice for each trace of the loop around it. */
     private static final int MOST_INSTRUCTIONS = 100_000;
 
-    private static final int MOST_NESTED_CALLS = 20;
+    private static final int MOST_NESTED_CALLS = 40;
 
     /** What a stretch of code is. */
     enum Region {
@@ -71,7 +73,7 @@ final class Walker {
         // Rewrites may have deepened the stack since its size was computed.
         var frame = new Frame<Symbol>(method.node().maxLocals, -1);
         for (int slot = 0; slot < frame.getLocals(); slot++) {
-            frame.setLocal(slot, Symbol.UNKNOWN);
+            frame.setLocal(slot, Unknown.VALUE);
         }
         return frame;
     }
@@ -89,7 +91,8 @@ final class Walker {
             slot += argument.getSize();
         }
         callers.push(method);
-        SortedMap<Integer, State> ends = ControlFlow.merge(walk(methods.flowOf(method), 0, Region.METHOD, callee, effects));
+        SortedMap<Integer, State> ends =
+                ControlFlow.merge(walk(methods.flowOf(method), 0, Region.METHOD, callee, effects));
         callers.pop();
         State returned = ends.remove(ControlFlow.RETURN);
         if (returned == null || !ends.isEmpty()) {
@@ -118,14 +121,16 @@ final class Walker {
                 state.path = entryPath;
             }
             AbstractInsnNode transfer = flow.nextTransfer(at);
-            if (transfer.getOpcode() == Opcodes.ATHROW || (isVectorized && leaves(transfer, flow, end))) {
+            if (givesUp(transfer) || (isVectorized && leaves(transfer, flow, end))) {
                 effects.stop(state);
                 continue;
             }
             boolean entersLoop = flow.isLoopHead(at) && (at != start || region == Region.METHOD);
-            for (Edge edge : entersLoop ? InnerLoop.trace(this, flow, at, state, effects) : block(flow, at, state, effects)) {
+            for (Edge edge :
+                    entersLoop ? InnerLoop.trace(this, flow, at, state, effects) : block(flow, at, state, effects)) {
                 if (edge.target() > at && edge.target() <= end) {
-                    pending.computeIfAbsent(edge.target(), _ -> new ArrayList<>()).add(edge.state());
+                    pending.computeIfAbsent(edge.target(), _ -> new ArrayList<>())
+                            .add(edge.state());
                 } else if (isVectorized && edge.target() != start) {
                     effects.stop(edge.state());
                 } else {
@@ -134,6 +139,13 @@ final class Walker {
             }
         }
         return leaving;
+    }
+
+    private static boolean givesUp(AbstractInsnNode transfer) {
+        return transfer.getOpcode() == Opcodes.ATHROW
+                || (transfer.getPrevious() instanceof MethodInsnNode call
+                        && call.owner.equals(Methods.FUNCTIONS)
+                        && call.name.equals("rare"));
     }
 
     private static boolean leaves(AbstractInsnNode transfer, ControlFlow flow, int end) {
@@ -174,7 +186,7 @@ final class Walker {
             branchByCase(edges, flow, lookup.labels, lookup.keys::get, lookup.dflt, state);
         } else if (ControlFlow.isReturn(instruction)) {
             Type type = Type.getReturnType(flow.method.node().desc);
-            Symbol result = type.getSort() == Type.VOID ? Symbol.UNKNOWN : arithmetic.assigned(type, state.frame.pop());
+            Symbol result = type.getSort() == Type.VOID ? Unknown.VALUE : arithmetic.assigned(type, state.frame.pop());
             state.frame = new Frame<>(0, 1);
             state.frame.push(result);
             edges.add(new Edge(ControlFlow.RETURN, state));
@@ -185,7 +197,12 @@ final class Walker {
     }
 
     private void branchByCase(
-            List<Edge> edges, ControlFlow flow, List<LabelNode> cases, IntUnaryOperator keys, LabelNode otherwise, State state) {
+            List<Edge> edges,
+            ControlFlow flow,
+            List<LabelNode> cases,
+            IntUnaryOperator keys,
+            LabelNode otherwise,
+            State state) {
         Node key = state.frame.pop().node();
         Node isAnyCase = graph.constant(false);
         for (int index = 0; index < cases.size(); index++) {
@@ -206,10 +223,13 @@ final class Walker {
         if (opcode <= Opcodes.IFLE) {
             Symbol tested = frame.pop();
             return arithmetic.test(
-                    opcode, tested instanceof Comparison made ? made : new Comparison(tested.node(), graph.constant(0), 0));
+                    opcode,
+                    tested instanceof Comparison made ? made : new Comparison(tested.node(), graph.constant(0), 0));
         } else if (opcode <= Opcodes.IF_ICMPLE) {
             Node right = frame.pop().node();
-            return arithmetic.test(opcode - Opcodes.IF_ICMPEQ + Opcodes.IFEQ, new Comparison(frame.pop().node(), right, 0));
+            return arithmetic.test(
+                    opcode - Opcodes.IF_ICMPEQ + Opcodes.IFEQ,
+                    new Comparison(frame.pop().node(), right, 0));
         }
         return switch (opcode) {
             case Opcodes.GOTO -> graph.constant(true);

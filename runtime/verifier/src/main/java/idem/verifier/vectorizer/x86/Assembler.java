@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-
 import idem.verifier.vectorizer.x86.Operand.Memory;
 import idem.verifier.vectorizer.x86.Operand.Register;
 import java.io.ByteArrayOutputStream;
@@ -97,7 +96,8 @@ final class Assembler {
 
     byte[] toBytes() {
         ByteBuffer bytes = ByteBuffer.wrap(code.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
-        jumps.forEach((end, label) -> bytes.putInt(end - Integer.BYTES, Objects.checkIndex(label.position, code.size()) - end));
+        jumps.forEach((end, label) ->
+                bytes.putInt(end - Integer.BYTES, Objects.checkIndex(label.position, code.size()) - end));
         return bytes.array();
     }
 
@@ -162,7 +162,9 @@ final class Assembler {
     void vex(Opcode opcode, int vectorBytes, int register, int source, Operand operand) {
         Objects.checkIndex(register | source, 16);
         bytes(0xC4, (~extensions(register, operand) & 7) << 5 | opcode.map());
-        bytes((opcode.vexW() ? 0x80 : 0) | (~source & 15) << 3 | (vectorBytes / 32) << 2 | opcode.prefix, opcode.lastByte());
+        bytes(
+                (opcode.vexW() ? 0x80 : 0) | (~source & 15) << 3 | (vectorBytes / 32) << 2 | opcode.prefix,
+                opcode.lastByte());
         modRm(register, operand);
     }
 
@@ -202,7 +204,10 @@ final class Assembler {
             case Memory memory -> {
                 // The stack pointer's number announces a SIB byte, and there says that no index follows.
                 fields(2, register, RSP);
-                fields(Integer.numberOfTrailingZeros(memory.scale()) & 3, memory.scale() == 0 ? RSP : memory.index(), memory.base());
+                fields(
+                        Integer.numberOfTrailingZeros(memory.scale()) & 3,
+                        memory.scale() == 0 ? RSP : memory.index(),
+                        memory.base());
                 int32(memory.offset());
             }
         }

@@ -20,14 +20,16 @@ final class ExecutableMemory {
 
     /** Linking is slow, so one signature serves three functions. Those that take less ignore the other registers. */
     private static final MethodHandle SYSTEM_CALL = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_LONG, Collections.nCopies(6, JAVA_LONG).toArray(MemoryLayout[]::new)));
+            .downcallHandle(FunctionDescriptor.of(
+                    JAVA_LONG, Collections.nCopies(6, JAVA_LONG).toArray(MemoryLayout[]::new)));
 
     private ExecutableMemory() {}
 
     static MemorySegment of(byte[] image) {
         long size = image.length;
         long address = call("mmap", 0, size, READ_WRITE);
-        MemorySegment pages = MemorySegment.ofAddress(address).reinterpret(size, Arena.ofAuto(), _ -> call("munmap", address, size, 0));
+        MemorySegment pages = MemorySegment.ofAddress(address)
+                .reinterpret(size, Arena.ofAuto(), _ -> call("munmap", address, size, 0));
         pages.copyFrom(MemorySegment.ofArray(image));
         call("mprotect", address, size, READ_EXECUTE);
         return pages;

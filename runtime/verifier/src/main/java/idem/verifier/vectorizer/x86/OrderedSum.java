@@ -7,8 +7,6 @@ import static idem.verifier.vectorizer.x86.Opcode.VADDPD;
 import static idem.verifier.vectorizer.x86.Opcode.VCMPPD;
 import static idem.verifier.vectorizer.x86.Opcode.VMAXPD;
 import static idem.verifier.vectorizer.x86.Opcode.VMINPD;
-import static idem.verifier.vectorizer.x86.Opcode.VMOVQ_TO_GENERAL;
-import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_LOAD;
 import static idem.verifier.vectorizer.x86.Opcode.VMULPD;
 import static idem.verifier.vectorizer.x86.Opcode.VPAND;
 import static idem.verifier.vectorizer.x86.Opcode.VSUBPD;
@@ -20,7 +18,6 @@ import idem.verifier.vectorizer.x86.Assembler.Label;
 import idem.verifier.vectorizer.x86.Operand.Memory;
 import idem.verifier.vectorizer.x86.Operand.Register;
 import java.lang.invoke.MethodHandle;
-import java.util.List;
 
 /**
  * Adds a column of doubles in vectors, with the bits that adding them one by one would give.

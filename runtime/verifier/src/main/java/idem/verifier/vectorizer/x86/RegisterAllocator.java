@@ -27,12 +27,16 @@ final class RegisterAllocator {
 
     void encode(List<Instruction> instructions) {
         for (int at = instructions.size() - 1; at >= 0; at--) {
-            for (Vector input : isDead(instructions.get(at)) ? List.<Vector>of() : instructions.get(at).inputs()) {
+            for (Vector input : isDead(instructions.get(at))
+                    ? List.<Vector>of()
+                    : instructions.get(at).inputs()) {
                 input.uses.push(at);
             }
         }
         for (int at = 0; at < instructions.size(); at++) {
-            while (nextLabel <= at || (nextLabel < instructions.size() && instructions.get(nextLabel).form() != Form.LABEL)) {
+            while (nextLabel <= at
+                    || (nextLabel < instructions.size()
+                            && instructions.get(nextLabel).form() != Form.LABEL)) {
                 nextLabel++;
             }
             if (!isDead(instructions.get(at))) {
@@ -76,7 +80,8 @@ final class RegisterAllocator {
     private Operand locate(Vector input, boolean mayBeMemory, List<Vector> needed) {
         if (input.register == NO_REGISTER) {
             Memory home = Objects.requireNonNull(input.home);
-            boolean isWorthLoading = nextUse(input) < nextLabel && Arrays.asList(registers).contains(null);
+            boolean isWorthLoading =
+                    nextUse(input) < nextLabel && Arrays.asList(registers).contains(null);
             if (mayBeMemory && !isWorthLoading && (routine.width == Width.AVX512 || !home.isBroadcast())) {
                 return home;
             }

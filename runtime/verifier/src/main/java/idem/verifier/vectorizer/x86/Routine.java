@@ -85,7 +85,8 @@ final class Routine {
             pool.push(0L);
         }
         byte[] code = assembler.toBytes();
-        ByteBuffer image = ByteBuffer.allocate(pool.size() * Long.BYTES + code.length).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer image =
+                ByteBuffer.allocate(pool.size() * Long.BYTES + code.length).order(ByteOrder.LITTLE_ENDIAN);
         pool.forEach(image::putLong);
         return ExecutableMemory.of(image.put(code).array()).asSlice((long) pool.size() * Long.BYTES);
     }
@@ -188,7 +189,11 @@ final class Routine {
 
     void move(int register, Operand source) {
         if (source instanceof Memory memory && memory.isBroadcast()) {
-            assembler.vector(VBROADCASTSD, register, 0, new Memory(memory.base(), memory.index(), memory.scale(), memory.offset(), false));
+            assembler.vector(
+                    VBROADCASTSD,
+                    register,
+                    0,
+                    new Memory(memory.base(), memory.index(), memory.scale(), memory.offset(), false));
         } else if (!source.equals(new Register(register))) {
             assembler.vector(VMOVUPD_LOAD, register, 0, source);
         }

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-
 import idem.verifier.vectorizer.x86.Operand.Memory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,7 +10,8 @@ final class Vector {
     static final int NO_REGISTER = -1;
 
     /** Where it can be loaded from. */
-    @Nullable Memory home;
+    @Nullable
+    Memory home;
 
     boolean isSpilled;
     int register = NO_REGISTER;

@@ -93,7 +93,10 @@ record VectorArithmetic(Routine code) {
             // These instructions give their second operand for two zeros or a NaN, so both orders are combined.
             case MIN -> code.binary(VPOR, code.binary(VMINPD, x, y), code.binary(VMINPD, y, x));
             case MAX ->
-                code.binary(VPOR, code.binary(VPAND, code.binary(VMAXPD, x, y), code.binary(VMAXPD, y, x)), compare(VCMPPD, x, y, UNORDERED));
+                code.binary(
+                        VPOR,
+                        code.binary(VPAND, code.binary(VMAXPD, x, y), code.binary(VMAXPD, y, x)),
+                        compare(VCMPPD, x, y, UNORDERED));
             case FMA -> overwrite(VFMADD213PD, operands);
             case LONG_TO_INT -> toInt(x);
             case LONG_TO_DOUBLE -> longToDouble(x);
@@ -121,16 +124,20 @@ record VectorArithmetic(Routine code) {
 
     /** Widens the floats in a vector's lower half. */
     Vector fromFloats(Vector floats) {
-        return code.compute(Form.REGISTERS, List.of(floats), at -> code.assembler.vector(VCVTPS2PD, at.result(), 0, at.last()));
+        return code.compute(
+                Form.REGISTERS, List.of(floats), at -> code.assembler.vector(VCVTPS2PD, at.result(), 0, at.last()));
     }
 
     /** @param source gives, for each 32-bit part of the result, which part of the vector it is */
     Vector permute(Vector vector, IntUnaryOperator source) {
         List<Long> order = IntStream.range(0, code.width.lanes())
-                .mapToObj(lane -> source.applyAsInt(2 * lane) + ((long) source.applyAsInt(2 * lane + 1) << Integer.SIZE))
+                .mapToObj(
+                        lane -> source.applyAsInt(2 * lane) + ((long) source.applyAsInt(2 * lane + 1) << Integer.SIZE))
                 .toList();
         return code.compute(
-                Form.REGISTERS, List.of(code.constant(order), vector), at -> code.assembler.vector(VPERMD, at.result(), at.register(0), at.last()));
+                Form.REGISTERS,
+                List.of(code.constant(order), vector),
+                at -> code.assembler.vector(VPERMD, at.result(), at.register(0), at.last()));
     }
 
     Vector isInBounds(Vector index, Vector length) {
@@ -168,7 +175,11 @@ record VectorArithmetic(Routine code) {
             default -> 2;
         };
         return code.compute(Form.REGISTERS, List.of(x), at -> {
-            code.assembler.vector(shift == Operation.SHIFT_RIGHT ? ARITHMETIC_SHIFT : LOGICAL_SHIFT, direction, at.result(), at.last());
+            code.assembler.vector(
+                    shift == Operation.SHIFT_RIGHT ? ARITHMETIC_SHIFT : LOGICAL_SHIFT,
+                    direction,
+                    at.result(),
+                    at.last());
             code.assembler.bytes(count);
         });
     }
@@ -179,7 +190,8 @@ record VectorArithmetic(Routine code) {
         }
         return isWide()
                 ? code.binary(VPSRAVQ, x, counts)
-                : extendSign(code.binary(VPSRLVQ, x, counts), code.binary(VPSRLVQ, code.constant(Long.MIN_VALUE), counts));
+                : extendSign(
+                        code.binary(VPSRLVQ, x, counts), code.binary(VPSRLVQ, code.constant(Long.MIN_VALUE), counts));
     }
 
     private Vector extendSign(Vector x, Vector signBit) {

@@ -12,7 +12,6 @@ import static idem.verifier.vectorizer.x86.Opcode.VGATHERQPD;
 import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPD_LOAD;
 import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPD_STORE;
 import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPS_STORE;
-import static idem.verifier.vectorizer.x86.Opcode.VMOVQ_TO_GENERAL;
 import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_LOAD;
 import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_STORE;
 import static idem.verifier.vectorizer.x86.Opcode.VMOVUPS_STORE;
@@ -84,7 +83,8 @@ final class VectorArrays {
             case Type.FLOAT -> VCVTPS2PD;
             default -> VMOVUPD_LOAD;
         };
-        return code.compute(Form.REGISTERS, List.of(), at -> assembler.vector(opcode, at.result(), 0, next(load, ahead)));
+        return code.compute(
+                Form.REGISTERS, List.of(), at -> assembler.vector(opcode, at.result(), 0, next(load, ahead)));
     }
 
     /** Loads the lanes of a last vector that are in the mask. */
@@ -133,7 +133,13 @@ final class VectorArrays {
                 if (mask != null) {
                     code.toMaskRegister(at.register(1));
                 }
-                assembler.evex(plain, bytes, mask == null ? Masking.NONE : Masking.KEEP, at.register(0), 0, next(store, ahead));
+                assembler.evex(
+                        plain,
+                        bytes,
+                        mask == null ? Masking.NONE : Masking.KEEP,
+                        at.register(0),
+                        0,
+                        next(store, ahead));
             });
         } else if (mask == null) {
             code.effect(List.of(elements), at -> assembler.vex(plain, bytes, at.register(0), 0, next(store, ahead)));

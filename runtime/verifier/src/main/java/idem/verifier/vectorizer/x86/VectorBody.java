@@ -78,7 +78,12 @@ final class VectorBody {
             boolean isWhole = present == null && store.operand(3).isConstant(-1);
             List<Vector> masks = presentLanes(store.operand(3));
             for (int vector = 0; vector < vectors; vector++) {
-                function.arrays().storeNext(store, ahead(vector), valueOf(store.operand(2)).get(vector), isWhole ? null : masks.get(vector));
+                function.arrays()
+                        .storeNext(
+                                store,
+                                ahead(vector),
+                                valueOf(store.operand(2)).get(vector),
+                                isWhole ? null : masks.get(vector));
             }
         }
     }
@@ -87,7 +92,11 @@ final class VectorBody {
         if (node.is(Operation.RESULT) && !results.containsKey(node.operand(0))) {
             writeLoop(node.loop());
         }
-        define(node, Stage.isUniform(node) ? Collections.nCopies(vectors, computeUniform(node)) : each(vector -> compute(node, vector)));
+        define(
+                node,
+                Stage.isUniform(node)
+                        ? Collections.nCopies(vectors, computeUniform(node))
+                        : each(vector -> compute(node, vector)));
     }
 
     private Vector compute(Node node, int vector) {
@@ -97,13 +106,24 @@ final class VectorBody {
             case RESULT -> Objects.requireNonNull(results.get(node.operand(0))).get(vector);
             case SUM -> operand.apply(1);
             case LOAD -> arrays.load(node, operand.apply(1), operand.apply(2));
-            case LOAD_NEXT -> present == null ? arrays.loadNext(node, ahead(vector)) : arrays.loadLast(node, operand.apply(1), present);
-            default -> new VectorArithmetic(code).compute(node, IntStream.range(0, node.operands().size()).mapToObj(operand).toList());
+            case LOAD_NEXT ->
+                present == null
+                        ? arrays.loadNext(node, ahead(vector))
+                        : arrays.loadLast(node, operand.apply(1), present);
+            default ->
+                new VectorArithmetic(code)
+                        .compute(
+                                node,
+                                IntStream.range(0, node.operands().size())
+                                        .mapToObj(operand)
+                                        .toList());
         };
     }
 
     private Vector computeUniform(Node node) {
-        return node.is(Operation.LOAD) ? function.arrays().loadUniform(node, valueOf(node.operand(1)).getFirst()) : compute(node, 0);
+        return node.is(Operation.LOAD)
+                ? function.arrays().loadUniform(node, valueOf(node.operand(1)).getFirst())
+                : compute(node, 0);
     }
 
     private void writeLoop(Node loop) {
@@ -185,7 +205,8 @@ final class VectorBody {
 
     private boolean isInnermostCounted(Node loop) {
         return loop.is(Operation.REPEAT)
-                && stage.where(other -> other.is(Operation.REPEAT) && other.depth() > loop.depth()).isEmpty();
+                && stage.where(other -> other.is(Operation.REPEAT) && other.depth() > loop.depth())
+                        .isEmpty();
     }
 
     private int fuelOf(Node loop) {
@@ -193,7 +214,9 @@ final class VectorBody {
     }
 
     private List<Vector> read(List<Operand> places) {
-        return places.size() == 1 ? Collections.nCopies(vectors, code.read(places.getFirst())) : places.stream().map(code::read).toList();
+        return places.size() == 1
+                ? Collections.nCopies(vectors, code.read(places.getFirst()))
+                : places.stream().map(code::read).toList();
     }
 
     private void write(List<Operand> places, List<Vector> value) {
@@ -203,11 +226,16 @@ final class VectorBody {
     }
 
     private List<Vector> presentLanes(Node mask) {
-        return present == null ? valueOf(mask) : List.of(code.binary(VPAND, present, valueOf(mask).getFirst()));
+        return present == null
+                ? valueOf(mask)
+                : List.of(code.binary(VPAND, present, valueOf(mask).getFirst()));
     }
 
     private Vector any(List<Vector> masks) {
-        return masks.stream().distinct().reduce((left, right) -> code.binary(VPOR, left, right)).orElseThrow();
+        return masks.stream()
+                .distinct()
+                .reduce((left, right) -> code.binary(VPOR, left, right))
+                .orElseThrow();
     }
 
     private List<Vector> valueOf(Node node) {

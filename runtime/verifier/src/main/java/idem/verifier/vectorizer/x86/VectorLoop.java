@@ -68,9 +68,11 @@ public final class VectorLoop {
     public static MethodHandle compile(Stage stage, Layout layout, Width width) {
         var loop = new VectorLoop(stage, layout, width);
         loop.writeStart();
-        loop.writeInterleaved(Integer.getInteger("K", Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, 4)));
+        loop.writeInterleaved(Integer.getInteger(
+                "K", Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, 4)));
         loop.writeTail();
-        return ExecutableMemory.link(loop.code.load(layout::reserve), stage.arrays().size());
+        return ExecutableMemory.link(
+                loop.code.load(layout::reserve), stage.arrays().size());
     }
 
     private void writeStart() {
@@ -80,7 +82,8 @@ public final class VectorLoop {
         });
         for (Node induction : stage.where(Node::isCarried)) {
             Node stride = Objects.requireNonNull(induction.stride());
-            Vector offsets = stride.isConstant(1) ? laneNumbers : arithmetic.multiply(laneNumbers, parameter(stride), stride);
+            Vector offsets =
+                    stride.isConstant(1) ? laneNumbers : arithmetic.multiply(laneNumbers, parameter(stride), stride);
             Memory slot = code.newSlot();
             inductions.put(induction, slot);
             code.write(slot, code.binary(VPADDQ, offsets, parameter(induction)));
@@ -112,7 +115,10 @@ public final class VectorLoop {
             assembler.general(General.SUB, RAX, ITERATION);
             assembler.general(General.STORE, RAX, left);
         });
-        writeBody(new VectorBody(this, 1, arithmetic.compare(VPCMPGTQ, code.read(left.broadcast()), laneNumbers)), stopped, tail);
+        writeBody(
+                new VectorBody(this, 1, arithmetic.compare(VPCMPGTQ, code.read(left.broadcast()), laneNumbers)),
+                stopped,
+                tail);
         code.scalar(() -> {
             assembler.bind(stopped);
             assembler.general(General.BSF, COUNT, RAX);
@@ -136,7 +142,8 @@ public final class VectorLoop {
             Node stride = Objects.requireNonNull(induction.stride());
             Vector step = stride.is(Operation.CONSTANT)
                     ? code.constant(stride.value() * code.width.lanes())
-                    : arithmetic.shift(Operation.SHIFT_LEFT, parameter(stride), Integer.numberOfTrailingZeros(code.width.lanes()));
+                    : arithmetic.shift(
+                            Operation.SHIFT_LEFT, parameter(stride), Integer.numberOfTrailingZeros(code.width.lanes()));
             List<Vector> values = new ArrayList<>();
             Vector value = code.read(slot);
             for (; values.size() < body.vectors(); value = code.binary(VPADDQ, value, step)) {
@@ -147,7 +154,8 @@ public final class VectorLoop {
         });
         body.write(stopped);
         following.forEach(code::write);
-        code.scalar(() -> assembler.immediate(General.ADD, new Register(ITERATION), body.vectors() * code.width.lanes()));
+        code.scalar(
+                () -> assembler.immediate(General.ADD, new Register(ITERATION), body.vectors() * code.width.lanes()));
         code.jump(again);
     }
 
@@ -169,7 +177,9 @@ public final class VectorLoop {
 
     /** {@return one of the stage's parameters or constants, in every lane} */
     Vector parameter(Node node) {
-        return node.is(Operation.CONSTANT) ? code.constant(node.value()) : new Vector(Routine.word(layout.parameter(node)).broadcast());
+        return node.is(Operation.CONSTANT)
+                ? code.constant(node.value())
+                : new Vector(Routine.word(layout.parameter(node)).broadcast());
     }
 
     /** Ends the function in front of the current vectors, if less fuel is left than this. */

@@ -32,13 +32,17 @@ public enum Width {
     }
 
     private static Optional<Width> detect() {
-        if (!System.getProperty("os.name").equals("Linux") || !System.getProperty("os.arch").equals("amd64") || !OptimizingCompiler.isOn()) {
+        if (!System.getProperty("os.name").equals("Linux")
+                || !System.getProperty("os.arch").equals("amd64")
+                || !OptimizingCompiler.isOn()) {
             return Optional.empty();
         }
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         int level = Integer.parseInt(jvm.getVMOption("UseAVX").getValue());
         int bytes = Integer.parseInt(jvm.getVMOption("MaxVectorSize").getValue());
-        if (level < 2 || bytes < AVX2.bytes() || jvm.getVMOption("UseFMA").getValue().equals("false")) {
+        if (level < 2
+                || bytes < AVX2.bytes()
+                || jvm.getVMOption("UseFMA").getValue().equals("false")) {
             return Optional.empty();
         }
         return Optional.of(level > 2 && bytes >= AVX512.bytes() && hasUsualExtensions() ? AVX512 : AVX2);

@@ -1,0 +1,23 @@
+package idem.verifier.runtime.kernel;
+
+import idem.verifier.vectorizer.trace.ElementaryFunctions;
+
+/** What a node's scalar code calls in place of these methods of {@link StrictMath}, which allocate arrays on every call. */
+public final class ScalarFunctions {
+    private ScalarFunctions() {}
+
+    public static double sin(double x) {
+        double common = ElementaryFunctions.sin(x);
+        return Double.isNaN(common) ? StrictMath.sin(x) : common;
+    }
+
+    public static double cos(double x) {
+        double common = ElementaryFunctions.cos(x);
+        return Double.isNaN(common) ? StrictMath.cos(x) : common;
+    }
+
+    public static double pow(double x, double y) {
+        double common = ElementaryFunctions.pow(x, y);
+        return Double.isNaN(common) ? StrictMath.pow(x, y) : common;
+    }
+}
