@@ -30,7 +30,7 @@ import org.objectweb.asm.commons.SimpleRemapper;
 final class LoopFuzzer {
     /** What its JVM needs. */
     static final List<String> OPTIONS =
-            List.of("-Didem.kernels.eager=true", "-XX:CompileCommand=exclude,interpreted.*::*");
+            List.of("-ea", "-Didem.kernels.eager=true", "-XX:CompileCommand=exclude,interpreted.*::*");
 
     private static final int BATCH = 100;
     private static final int CALLS = 8;

@@ -30,6 +30,10 @@ public sealed interface LoopVerdict {
                             : "too much of its work depends on earlier iterations, or has no form in vectors");
         } catch (NotVectorizable reason) {
             return new Scalar(String.valueOf(reason.getMessage()));
+        } catch (RuntimeException fault) {
+            // A program must not be refused for the sake of its speed, but tests must see this.
+            assert false : fault;
+            return new Scalar("the loop compiler failed on it, with " + fault);
         }
     }
 }
