@@ -6,6 +6,7 @@ import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.input.NodeInput;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.logs.NodeLogs;
 import idem.cluster.membership.Membership;
@@ -29,7 +30,6 @@ import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -61,7 +61,9 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final CheckQueue checks;
     private final NodeLogs logs;
+    private final NodeInput input;
 
     private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
@@ -150,6 +152,11 @@ public final class Node implements AutoCloseable {
                 new Calls(transport),
                 transport.loop(),
                 System::currentTimeMillis);
+        input = new NodeInput(
+                data.openInputCache(Runtime.getRuntime().maxMemory() / 32),
+                transport,
+                member.membership().directory()::live,
+                workers::block);
         watchdog = new Watchdog(
                 settings,
                 data,
@@ -159,6 +166,7 @@ public final class Node implements AutoCloseable {
                 member::caughtUp,
                 workers.suspects(),
                 System::nanoTime);
+        checks = new CheckQueue(settings.ownsProcess());
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -215,11 +223,13 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         warmUp.close();
+        checks.close();
         watchdog.close();
         transport.close();
         member.close();
 
         workers.close();
+        input.close();
         data.close();
     }
 
@@ -228,6 +238,7 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         Consumer<LogMessage> log = logs.sinkOf(run);
+        NodeInput.Session files = input.open(blobs);
         RunHost host = new RunHost(
                 node,
                 plan,
@@ -237,7 +248,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> new LoadedProgram(code, log));
+                code -> new LoadedProgram(code, log, files::readerOf));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -248,14 +259,17 @@ public final class Node implements AutoCloseable {
                 share,
                 host::tick,
                 new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
-        return new Machine.Hosted(host, () -> workers.forget(run, share));
+        return new Machine.Hosted(host, () -> {
+            files.close();
+            workers.forget(run, share);
+        });
     }
 
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
                 metrics(),
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
-                member.shortage().orElse(""));
+                member.shortage().or(input::longWait).orElse(""));
     }
 
     private Reply inventory(ResultIndex index) {
@@ -278,6 +292,7 @@ public final class Node implements AutoCloseable {
 
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
+        counters.putAll(input.counters());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
@@ -290,7 +305,6 @@ public final class Node implements AutoCloseable {
         private final VoterDisk seats;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
-        private final Object checking = new Object();
 
         RealMachine(VoterDisk seats) throws IOException {
             index = data.openIndex();
@@ -355,17 +369,12 @@ public final class Node implements AutoCloseable {
             return data.openBlobs(System::nanoTime);
         }
 
-        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
-                        synchronized (checking) {
-                            warmUp.close();
-                            return settings.ownsProcess()
-                                    ? CheckProcess.objectionTo(plan, originals)
-                                    : SecondCheck.objectionTo(plan, originals);
-                        }
+                        warmUp.close();
+                        return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
         }
@@ -385,6 +394,12 @@ public final class Node implements AutoCloseable {
                 case Request.KeepLog copies ->
                     transport.loop().offload(() -> {
                         logs.keep(copies);
+                        return new Reply.Done();
+                    });
+                case Request.BeginCheck code ->
+                    transport.loop().offload(() -> {
+                        warmUp.close();
+                        checks.begin(code.originals());
                         return new Reply.Done();
                     });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
