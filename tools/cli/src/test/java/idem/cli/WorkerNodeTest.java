@@ -1,26 +1,27 @@
 package idem.cli;
 
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import idem.cluster.ledger.NodeState;
-import idem.cluster.transport.ClusterConfig;
-import idem.cluster.ledger.NodeRecord;
-import idem.cluster.transport.FreePorts;
-import idem.cluster.transport.Address;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
+import static idem.cli.JammedCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.client.ClusterClient;
-import java.nio.file.Path;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import static org.assertj.core.api.Assertions.assertThat;
-import static idem.cli.JammedCluster.eventually;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real processes of {@code idem node}, as they are started on rented machines. */
 @Timeout(240)
@@ -53,9 +54,20 @@ class WorkerNodeTest {
         Process worker = start(1, "--role=worker", "--zone=b", "--grace=120");
         try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
             eventually(() -> assertThat(client.status().live()).hasSize(2));
-            Invocation submitted = Invocation.of("submit", "stencil", "--set=width=4", "--set=height=4", "--set=steps=100000000", "--set=report_every=1000000", "--detach", "--cluster=" + cluster);
+            Invocation submitted = Invocation.of(
+                    "submit",
+                    "stencil",
+                    "--set=width=4",
+                    "--set=height=4",
+                    "--set=steps=100000000",
+                    "--set=report_every=1000000",
+                    "--detach",
+                    "--cluster=" + cluster);
             assertThat(submitted.exitCode()).as(submitted.err()).isZero();
-            NodeRecord joined = client.status().live().stream().filter(node -> !node.isServer()).findAny().orElseThrow();
+            NodeRecord joined = client.status().live().stream()
+                    .filter(node -> !node.isServer())
+                    .findAny()
+                    .orElseThrow();
             eventually(() -> assertThat(client.numbered(1).owners()).contains(joined.node()));
             assertThat(joined.who().zone()).isEqualTo("b");
             assertThat(client.status().voters()).containsExactly(nodes.getFirst());
@@ -81,22 +93,38 @@ class WorkerNodeTest {
             eventually(() -> assertThat(client.status().voters()).hasSize(2));
         }
 
-        eventually(() -> assertThat(state).isDirectoryContaining("glob:**/partner-*").isDirectoryContaining("glob:**/known-nodes"));
+        eventually(() -> assertThat(state)
+                .isDirectoryContaining("glob:**/partner-*")
+                .isDirectoryContaining("glob:**/known-nodes"));
         assertThat(cluster.toFile().list()).containsExactly("cluster.properties");
     }
 
     @ParameterizedTest
-    @CsvSource({"--role=voter, server or worker", "--role=worker, leave out --found", "--grace=-1, 0 or more", "--state=DATA/state, inside --data"})
+    @CsvSource({
+        "--role=voter, server or worker",
+        "--role=worker, leave out --found",
+        "--grace=-1, 0 or more",
+        "--state=DATA/state, inside --data"
+    })
     void aBadOptionIsNamed(String option, String advice) throws Exception {
-        Process node = start(0, "--found", option.replace("DATA", folder.resolve("data-0").toString()));
+        Process node = start(
+                0, "--found", option.replace("DATA", folder.resolve("data-0").toString()));
 
         assertThat(node.waitFor()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
         assertThat(folder.resolve("log-0")).content().contains(advice);
     }
 
     private Process start(int index, String... options) throws IOException {
-        Stream<String> usual = Stream.of("--cluster=" + cluster, "--address=" + nodes.get(index), "--data=" + folder.resolve("data-" + index), "--cores=1", "--machine=m" + index);
-        processes.add(NodeProcess.start(":", folder.resolve("log-" + index), Stream.concat(usual, Stream.of(options)).toArray(String[]::new)));
+        Stream<String> usual = Stream.of(
+                "--cluster=" + cluster,
+                "--address=" + nodes.get(index),
+                "--data=" + folder.resolve("data-" + index),
+                "--cores=1",
+                "--machine=m" + index);
+        processes.add(NodeProcess.start(
+                ":",
+                folder.resolve("log-" + index),
+                Stream.concat(usual, Stream.of(options)).toArray(String[]::new)));
         return processes.getLast();
     }
 }

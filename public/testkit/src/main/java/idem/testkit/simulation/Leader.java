@@ -80,7 +80,7 @@ final class Leader {
         if (!lacking.isEmpty()) {
             return CompletableFuture.failedFuture(new TooFewCopiesException(lacking));
         }
-        if (command instanceof RunCommand.Reassign ) {
+        if (command instanceof RunCommand.Reassign) {
             cluster.proposedNs.put(command, cluster.timeline.nowNs());
         }
         var proposal = new CompletableFuture<Void>();

@@ -2,7 +2,6 @@ package idem.testkit.simulation;
 
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

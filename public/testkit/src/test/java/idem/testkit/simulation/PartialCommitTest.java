@@ -1,14 +1,16 @@
 package idem.testkit.simulation;
 
-import idem.examples.stencil.Stencil;
-import org.junit.jupiter.params.ParameterizedTest;
-import idem.examples.scenarios.Scenarios;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.MethodSource;
-import idem.engine.wire.PacketKind;
-import idem.engine.protocol.Direction;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.protocol.Direction;
+import idem.engine.wire.PacketKind;
+import idem.examples.scenarios.Scenarios;
+import idem.examples.stencil.Stencil;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** A node is lost while checkpoints are being taken, and then every shard is restored from what the survivors commit. */
 class PartialCommitTest {
     private static final int MACHINES = 8;
@@ -36,12 +38,15 @@ class PartialCommitTest {
         };
 
         for (int loss = 0; loss < LOSSES; loss++) {
-            if (!script.reaches(() -> calledEpoch.get() == script.state().course().epoch())) {
+            if (!script.reaches(
+                    () -> calledEpoch.get() == script.state().course().epoch())) {
                 break;
             }
             // Each loss finds the checkpoints at a later stage.
             long atNs = cluster.timeline.nowNs() + loss * Timeline.MS;
-            Machine victim = cluster.nodes.get(script.state().ownerOf(loss % script.state().course().shards().size())).machine;
+            Machine victim = cluster.nodes.get(script.state()
+                            .ownerOf(loss % script.state().course().shards().size()))
+                    .machine;
             var _ = script.reaches(() -> cluster.timeline.nowNs() >= atNs);
             script.restart(victim);
             int epoch = calledEpoch.get();
@@ -51,6 +56,7 @@ class PartialCommitTest {
 
         Verdict verdict = script.finish();
         assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.coverage().of("epochs committed without a lost node")).isGreaterThanOrEqualTo(LOSSES / 3);
+        assertThat(verdict.coverage().of("epochs committed without a lost node"))
+                .isGreaterThanOrEqualTo(LOSSES / 3);
     }
 }

@@ -49,7 +49,7 @@ public final class Coordinator {
     private final CheckpointScheduler scheduler;
     private final OutcomeCollector outcomes = new OutcomeCollector();
     private final ChurnDetector churn = new ChurnDetector();
- private final OutageTimer outage = new OutageTimer();
+    private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
     private long runningSinceNs;
@@ -59,7 +59,6 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
- 
 
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
@@ -116,10 +115,11 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
-            boolean recovered = known != null && course.recoveries() > known.course().recoveries();
+            boolean recovered =
+                    known != null && course.recoveries() > known.course().recoveries();
             if (recovered) {
- churn.recovered(nanoClock.getAsLong());
- }
+                churn.recovered(nanoClock.getAsLong());
+            }
             if (recovered || course.committed() != termination.epoch()) {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
@@ -216,8 +216,8 @@ public final class Coordinator {
         } else if (now.course().ended()) {
             finish(now.course());
         } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
- commitSurvivors(now);
- } else if (now.epoch().isComplete()) {
+            commitSurvivors(now);
+        } else if (now.epoch().isComplete()) {
             commit(now);
         } else {
             mover.nameSuccessors(now);
@@ -266,13 +266,16 @@ public final class Coordinator {
 
     /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
     private void commitSurvivors(EpochContext now) {
-        scheduler.completed(nanoClock.getAsLong(), now.epoch().longestSnapshotNs(), now.epoch().busyShares(pool.coresByNode()).getMax());
+        scheduler.completed(
+                nanoClock.getAsLong(),
+                now.epoch().longestSnapshotNs(),
+                now.epoch().busyShares(pool.coresByNode()).getMax());
         proposeCommit(now, RunCommand.Verdict.MOVING);
     }
 
     private void commit(EpochContext now) {
         int epoch = now.epoch().number();
-        
+
         if (termination.epoch() != epoch) {
             termination = termination.then(epoch, now.epoch().census());
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);

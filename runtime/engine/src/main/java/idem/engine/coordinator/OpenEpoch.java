@@ -1,27 +1,26 @@
 package idem.engine.coordinator;
 
-import idem.engine.run.RunCommand;
-import idem.engine.run.ShardRecord;
 import idem.engine.checkpoint.NewLayers;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.ExecutionState;
-import java.util.ArrayList;
+import idem.engine.run.RunCommand;
+import idem.engine.run.ShardRecord;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
@@ -32,12 +31,12 @@ final class OpenEpoch {
     private final Set<Integer> awaitingPins = new TreeSet<>();
     private final long participants;
 
- private boolean crowded;
+    private boolean crowded;
 
     OpenEpoch(ExecutionState course) {
         this.course = course;
         course.shards().forEach(shard -> owners.add(shard.owner().node()));
- participants = course.shards().stream().filter(this::takesPart).count();
+        participants = course.shards().stream().filter(this::takesPart).count();
     }
 
     int number() {
@@ -91,7 +90,10 @@ final class OpenEpoch {
 
     /** Says whether any shard that takes part in the checkpoints would be left in place by some moves. */
     boolean hasSurvivorsOf(List<RunCommand.Move> moves) {
-        return moves.stream().filter(move -> takesPart(course.shards().get(move.shard()))).count() < participants;
+        return moves.stream()
+                        .filter(move -> takesPart(course.shards().get(move.shard())))
+                        .count()
+                < participants;
     }
 
     /** Returns each shard's part in the commit of the complete epoch. */

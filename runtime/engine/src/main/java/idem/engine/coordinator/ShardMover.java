@@ -91,11 +91,12 @@ final class ShardMover {
     }
 
     /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
- void recover(EpochContext now, boolean checkpointing, long nowNs) {
+    void recover(EpochContext now, boolean checkpointing, long nowNs) {
         lending.hurry(nowNs);
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
-        propose(new RunCommand.Reassign(now.course().epoch(), moves,  checkpointing && now.epoch().hasSurvivorsOf(moves)));
+        propose(new RunCommand.Reassign(
+                now.course().epoch(), moves, checkpointing && now.epoch().hasSurvivorsOf(moves)));
     }
 
     void abandonMoves() {
@@ -113,13 +114,18 @@ final class ShardMover {
     }
 
     private List<RunCommand.Move> evacuation(EpochContext now) {
-        return now.rebalancer().house(now.nodes(), pool.admitted(), standbys.successors(now.course())).entrySet().stream()
-                        .map(home -> new RunCommand.Move(
-                                home.getKey(),
-                                home.getValue(),
-                                pool.isLive(now.nodes()[home.getKey()])
-                                        ? RunCommand.Cause.PLACEMENT
-                                        : RunCommand.Cause.LOST_NODE)).toList();
+        return now
+                .rebalancer()
+                .house(now.nodes(), pool.admitted(), standbys.successors(now.course()))
+                .entrySet()
+                .stream()
+                .map(home -> new RunCommand.Move(
+                        home.getKey(),
+                        home.getValue(),
+                        pool.isLive(now.nodes()[home.getKey()])
+                                ? RunCommand.Cause.PLACEMENT
+                                : RunCommand.Cause.LOST_NODE))
+                .toList();
     }
 
     void nameSuccessors(EpochContext now) {
@@ -165,9 +171,9 @@ final class ShardMover {
 
     private void move(ExecutionState course, List<RunCommand.Move> moves) {
         propose(new RunCommand.Reassign(course.epoch(), moves));
- }
+    }
 
- private void propose(RunCommand.Reassign command) {
+    private void propose(RunCommand.Reassign command) {
         LOG.log(
                 Level.DEBUG,
                 () -> "epoch " + command.epoch() + " moves " + command.moves().size() + " shards: " + command.cause());

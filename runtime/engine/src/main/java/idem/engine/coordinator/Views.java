@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import idem.engine.checkpoint.Layer;
 import idem.engine.placement.Dedication;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
@@ -54,7 +53,13 @@ final class Views {
         List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
         List<BlobRef> packs = since == 0 ? state.packs() : List.of();
         var standing = new Direction.Standing(
-                course.epoch(), course.committed(), course.checkpointEpoch(), checkpointWanted, course.slackWords(), course.ended(), reportGapNs);
+                course.epoch(),
+                course.committed(),
+                course.checkpointEpoch(),
+                checkpointWanted,
+                course.slackWords(),
+                course.ended(),
+                reportGapNs);
 
         Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
         return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, dedicated);

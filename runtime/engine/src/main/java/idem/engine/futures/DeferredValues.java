@@ -60,7 +60,7 @@ public final class DeferredValues {
             out.asIntBuffer().put(words);
             out.position(out.position() + Integer.BYTES * words.length);
         });
-        
+
         out.putInt(MAGIC);
         return layer;
     }

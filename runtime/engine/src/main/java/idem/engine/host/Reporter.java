@@ -76,7 +76,7 @@ final class Reporter {
     }
 
     /** Notes a stored checkpoint, and says whether it is the last that the open epoch needs. */
- boolean checkpointed(int epoch, Report.Checkpoint checkpoint, Collection<ShardRunner> runners) {
+    boolean checkpointed(int epoch, Report.Checkpoint checkpoint, Collection<ShardRunner> runners) {
         if (epoch != standing.epoch()) {
             return false;
         }
@@ -127,8 +127,7 @@ final class Reporter {
                 .map(runner -> runner.takeLoad(reportedNs))
                 .filter(Objects::nonNull)
                 .toList();
-        List<Report.Checkpoint> stored =
-                areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
+        List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
         network.toCoordinator(new Report.Status(
@@ -151,7 +150,10 @@ final class Reporter {
     }
 
     private boolean areAllStored(Collection<ShardRunner> runners) {
-        return checkpoints.size() == runners.stream().filter(runner -> runner.incarnation() <= standing.checkpointEpoch()).count();
+        return checkpoints.size()
+                == runners.stream()
+                        .filter(runner -> runner.incarnation() <= standing.checkpointEpoch())
+                        .count();
     }
 
     /** A shard that has yet to hear of a commit would overstate its part. */

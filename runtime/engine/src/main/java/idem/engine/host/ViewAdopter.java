@@ -91,7 +91,8 @@ final class ViewAdopter {
         int checkpointEpoch = view.standing().checkpointEpoch();
         if (checkpointEpoch > ownership.standing().checkpointEpoch()) {
             followers.bundler.open(checkpointEpoch, (int) next.owners().stream()
-                    .filter(owner -> owner.node() == node && owner.incarnation() <= checkpointEpoch).count());
+                    .filter(owner -> owner.node() == node && owner.incarnation() <= checkpointEpoch)
+                    .count());
         }
         // Shards must see the outlook before any packet that is let through because of it.
         runners.tellAll(shard -> shard.see(next));

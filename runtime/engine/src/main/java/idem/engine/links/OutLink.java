@@ -192,7 +192,7 @@ final class OutLink {
     }
 
     boolean canSeal(int epoch) {
- return acked >= awaitedEnd || wasReplacedAfter(epoch);
+        return acked >= awaitedEnd || wasReplacedAfter(epoch);
     }
 
     /** Says whether the receiver has got a new owner since {@code epoch}, and so takes no checkpoint of that. */

@@ -96,7 +96,13 @@ public sealed interface Direction {
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
-            int epoch, int committed, int checkpointEpoch, boolean checkpointWanted, long slackWords, boolean ended, long reportGapNs) {
+            int epoch,
+            int committed,
+            int checkpointEpoch,
+            boolean checkpointWanted,
+            long slackWords,
+            boolean ended,
+            long reportGapNs) {
 
         public static final Standing UNKNOWN = new Standing(0, 0, 0, false, 0, false, 500_000_000);
 

@@ -35,7 +35,8 @@ public record ExecutionState(
         @Tag(7) long ranMs,
         @Tag(8) List<ShardRecord> shards,
         @Tag(9) List<Fallback> fallbacks,
-        @Tag(10) int mostOwners, @Tag(11) int carriedFrom) {
+        @Tag(10) int mostOwners,
+        @Tag(11) int carriedFrom) {
     /** That of every shard once it has been placed, since a run's first epoch has no owners. */
     public static final int FIRST_INCARNATION = 2;
 
@@ -52,7 +53,8 @@ public record ExecutionState(
                 0,
                 Collections.nCopies(shards, new ShardRecord(Owner.NOBODY, List.of())),
                 List.of(),
-                0, 0);
+                0,
+                0);
     }
 
     /** Says whether a coordinator has ever placed the run. */
@@ -96,7 +98,8 @@ public record ExecutionState(
         if (command.epoch() != epoch || (rollback && command.moves().size() != shards.size())) {
             return this;
         }
-        return (rollback ? rolledBack() : this).nextEpoch(command.moves(), command.carriesOver() ? checkpointEpoch() : 0);
+        return (rollback ? rolledBack() : this)
+                .nextEpoch(command.moves(), command.carriesOver() ? checkpointEpoch() : 0);
     }
 
     ExecutionState commit(RunCommand.Commit command) {
@@ -117,7 +120,9 @@ public record ExecutionState(
                         ranMs + command.ranMs(),
                         next,
                         fallbacks,
-                        mostOwners, 0).nextEpoch(List.of(), 0);
+                        mostOwners,
+                        0)
+                .nextEpoch(List.of(), 0);
     }
 
     ExecutionState beginFallback() {
@@ -172,7 +177,8 @@ public record ExecutionState(
                 ranMs,
                 next,
                 fallbacks,
-                Math.max(mostOwners, owners), nextCarriedFrom);
+                Math.max(mostOwners, owners),
+                nextCarriedFrom);
     }
 
     /** Going back to a fallback counts as committing it now, which rules out every interim checkpoint from before. */
@@ -189,7 +195,8 @@ public record ExecutionState(
                         0,
                         shardsWith(_ -> List.of()),
                         List.of(),
-                        mostOwners, 0)
+                        mostOwners,
+                        0)
                 : new ExecutionState(
                         epoch,
                         epoch,
@@ -200,7 +207,8 @@ public record ExecutionState(
                         target.ranMs(),
                         shardsWith(target.checkpoints()::get),
                         otherFallbacks(),
-                        mostOwners, 0);
+                        mostOwners,
+                        0);
     }
 
     /** Leaves out one that is the same as the committed checkpoints, and so would be lost with them. */
@@ -230,6 +238,8 @@ public record ExecutionState(
                 rollbacks,
                 ranMs,
                 nextShards,
-                nextFallbacks, mostOwners, carriedFrom);
+                nextFallbacks,
+                mostOwners,
+                carriedFrom);
     }
 }

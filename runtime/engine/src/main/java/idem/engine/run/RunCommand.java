@@ -25,7 +25,10 @@ public sealed interface RunCommand {
      * @param carriesOver whether the other shards go on with the checkpoints that they are taking, instead of abandoning them
      */
     @Tag(6)
-    record Reassign(@Tag(1) int epoch, @Tag(2) List<Move> moves, @Tag(3) boolean carriesOver) implements RunCommand {
+    record Reassign(
+            @Tag(1) int epoch,
+            @Tag(2) List<Move> moves,
+            @Tag(3) boolean carriesOver) implements RunCommand {
         public Reassign(int epoch, List<Move> moves) {
             this(epoch, moves, false);
         }

@@ -1,8 +1,8 @@
 package idem.engine.shard;
 
-import idem.engine.protocol.Direction;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.serving.InitialState;
@@ -54,9 +54,9 @@ final class Checkpointer {
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
     void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
- int epoch = standing.epoch();
+        int epoch = standing.epoch();
         if (isCheckpointDue) {
- checkpoint(standing.checkpointEpoch());
+            checkpoint(standing.checkpointEpoch());
         } else if (interims.isDue(
                 slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
             takeInterim(epoch);

@@ -53,10 +53,10 @@ final class Checkpoints {
     private @Nullable Taken unsealed;
     private List<CompletableFuture<Layer>> storing = List.of();
     /** It is null while layers are being stored. */
- private @Nullable Stored stored;
+    private @Nullable Stored stored;
 
     private boolean awaitsPins;
- /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
+    /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
     private long unstoredBytes;
 
     private long lastImageBytes;
@@ -64,7 +64,8 @@ final class Checkpoints {
     record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
     /** @param epoch the one whose commit it is fit for */
- private record Stored(int epoch,
+    private record Stored(
+            int epoch,
             NewLayers added,
             ImageChain chain,
             DeferredValues deferred,
@@ -158,7 +159,8 @@ final class Checkpoints {
         TerminationCounts census =
                 taken.census().plus(links.hasAllArrived() ? TerminationCounts.NOTHING : TerminationCounts.IN_FLIGHT);
         var none = new NewLayers(List.of(), image.kept());
-        var sealed = new Stored(Math.max(epoch, carriedInto), none, image.chain(), taken.deferred(), census, taken.usage());
+        var sealed =
+                new Stored(Math.max(epoch, carriedInto), none, image.chain(), taken.deferred(), census, taken.usage());
         unsealed = null;
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
         List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
@@ -167,7 +169,11 @@ final class Checkpoints {
             countUntilStored(epoch, ifLarge(contents.get(i).length), puts.get(i));
         }
         if (isCarried()) {
-            store(sealed, Stream.concat(puts.stream(), putDeferred(sealed, _ -> true).stream()).toList(), false);
+            store(
+                    sealed,
+                    Stream.concat(puts.stream(), putDeferred(sealed, _ -> true).stream())
+                            .toList(),
+                    false);
         } else {
             store(sealed, puts, !sealed.deferred().isEmpty());
         }
@@ -229,10 +235,10 @@ final class Checkpoints {
 
     /** Adds some layers to a checkpoint once they are stored, and reports it. */
     private void store(Stored before, List<CompletableFuture<Layer>> puts, boolean thenAwaitsPins) {
- int epoch = openEpoch;
- stored = null;
- awaitsPins = thenAwaitsPins;
- storing = puts;
+        int epoch = openEpoch;
+        stored = null;
+        awaitsPins = thenAwaitsPins;
+        storing = puts;
         var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
                     if (openEpoch != epoch) {
@@ -249,10 +255,10 @@ final class Checkpoints {
                     Stored now = before.plus(
                             puts.stream().map(CompletableFuture::join).toList());
                     if (now.epoch() < carriedInto) {
- reseal(now);
- return;
- }
- stored = now;
+                        reseal(now);
+                        return;
+                    }
+                    stored = now;
                     driver.checkpointed(
                             now.epoch(),
                             new Report.Checkpoint(
@@ -286,7 +292,7 @@ final class Checkpoints {
         Stored last = stored;
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
- carriedInto = 0;
+        carriedInto = 0;
         unstoredBytes = 0;
         unsealed = null;
         storing = List.of();

@@ -112,8 +112,8 @@ public final class Shard {
         Direction.Standing next = outlook.standing();
         if (next.epoch() != standing.epoch()) {
             if (next.checkpointEpoch() != standing.checkpointEpoch()) {
- checkpointer.endEpoch(next.committed());
- }
+                checkpointer.endEpoch(next.committed());
+            }
             parts.links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
                 parts.sends.allowSlack(next.slackWords());
@@ -214,7 +214,9 @@ public final class Shard {
     }
 
     public boolean isCheckpointDue() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.checkpointEpoch() && parts.incarnation <= standing.checkpointEpoch();
+        return standing.checkpointWanted()
+                && parts.links.checkpointed() < standing.checkpointEpoch()
+                && parts.incarnation <= standing.checkpointEpoch();
     }
 
     public void checkpointIfDue() {
