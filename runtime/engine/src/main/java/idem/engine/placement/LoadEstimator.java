@@ -27,7 +27,10 @@ final class LoadEstimator {
     /** A node that did less than this, in cores, has shown nothing but its overheads. */
     private static final double LEAST_EVIDENCE = 0.1;
 
+    /** One sample, which may have met a pause, raises a node's slowness by no more than this factor. */
     private static final double MOST_SLOWNESS = 3;
+
+    private static final double MOST_LASTING_SLOWNESS = 16;
 
     /** A node that has just come has compiled nothing, so it gets little work until it shows what it can do. */
     private static final double COLD_SLOWNESS = 2;
@@ -95,8 +98,9 @@ final class LoadEstimator {
         Map<Integer, Double> seen = slownessIn(samples);
         for (Sample sample : samples) {
             // A node without work shows nothing, and would never get any again if it stayed slow.
-            double memoryNs = SLOWNESS_MEMORY_NS * (seen.containsKey(sample.node) ? 1 : MOST_SLOWNESS);
-            double target = seen.getOrDefault(sample.node, 1.0);
+ // Trying a very slow one again holds the whole run up, so that waits much longer.
+            double memoryNs = SLOWNESS_MEMORY_NS * (seen.containsKey(sample.node) ? 1 : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
+            double target = Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
             slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
@@ -118,7 +122,8 @@ final class LoadEstimator {
         servingPace = Math.max((busyNs - receivingNs) / expectedNs, PACE_KEPT * servingPace);
         lendableCores = Math.max(lendableNs / (double) elapsedNs, PACE_KEPT * lendableCores);
         for (Sample sample : samples) {
-            double blamed = Math.sqrt(seen.getOrDefault(sample.node, 1.0));
+            double slowness = seen.getOrDefault(sample.node, 1.0);
+ double blamed = Math.sqrt(slowness * excess(slowness));
             for (ShardLoad load : sample.loads) {
                 History history = histories[load.shard()];
                 double kept = Math.exp((double) -load.elapsedNs() / WEIGHT_MEMORY_NS);
@@ -128,6 +133,11 @@ final class LoadEstimator {
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
             }
         }
+    }
+
+    /** Returns the factor by which a slowness is beyond what a change in the shards' own work could explain. */
+    private static double excess(double slowness) {
+        return Math.max(1, slowness / MOST_SLOWNESS);
     }
 
     private Map<Integer, Double> slownessIn(List<Sample> samples) {
@@ -147,7 +157,7 @@ final class LoadEstimator {
         List<Double> sorted = new ArrayList<>(seen.values());
         sorted.sort(null);
         seen.replaceAll((_, slowness) ->
-                Math.clamp(slowness / sorted.get(sorted.size() / 2), 1 / MOST_SLOWNESS, MOST_SLOWNESS));
+                Math.clamp(slowness / sorted.get(sorted.size() / 2), 1 / MOST_SLOWNESS, MOST_LASTING_SLOWNESS));
         return seen;
     }
 }
