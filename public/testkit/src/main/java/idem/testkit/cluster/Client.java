@@ -134,7 +134,8 @@ final class Client {
         var _ = ask(new Request.Status(), Reply.Status.class).thenAccept(reply -> {
             ClusterStatus status = reply.status();
             cluster = status;
-            directory.update(status.nodes(), status.voters());
+            directory.dropErased(status.nodes());
+ directory.update(status.nodes(), status.voters());
             search.votersAre(status.voters());
             long shown = status.runs().stream()
                     .limit(1)

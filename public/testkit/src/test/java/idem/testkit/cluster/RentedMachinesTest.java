@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
@@ -54,6 +55,24 @@ class RentedMachinesTest {
     }
 
     @Test
+    void aRunThatDoesNotFitTheServersWaitsForNewWorkers() {
+        var scene = new Scene(Periods.on(9, 600), Conditions.standard(9), new Fleet(3, 0), 1);
+        World world = scene.world;
+        world.workers().forEach(world::destroy);
+        scene.await("their being forgotten", 60, () -> world.history.ledger().roster().members() == 3);
+
+        for (int time = 0; time < 4; time++) {
+            scene.pass(3);
+            world.servers.forEach(server -> server.node.runOutOfMemory(1));
+        }
+
+        scene.pass(40);
+        assertThat(scene.simulation.client.cluster().orElseThrow().runs().getFirst().holdup()).contains("add nodes");
+        IntStream.range(0, 6).forEach(_ -> world.rent(true, ""));
+        scene.finish();
+    }
+
+    @Test
     void workersAndTheLeaderThatAreGivenNoticeCostNoRecovery() {
         var scene = new Scene(Pipeline.on(12, 600), Conditions.standard(14), new Fleet(6, 0), 1);
         World world = scene.world;
@@ -103,6 +122,28 @@ class RentedMachinesTest {
                 "its being forgotten", 45, () -> world.history.ledger().roster().members() == 5);
         scene.await("its return", 40, () -> world.history.ledger().roster().members() == 6);
         scene.finish();
+    }
+
+    @Test
+    void theRecordsOfManyWorkersThatHaveGoneAreErasedEverywhere() {
+        var scene = new Scene(Periods.on(2, 20), Conditions.standard(4), new Fleet(3, 0), 1);
+        World world = scene.world;
+        world.partition(world.workers(), Scene.seconds(90));
+
+        for (int batch = 0; batch < 10; batch++) {
+            List<Server> before = List.copyOf(world.servers);
+            IntStream.range(0, 8).forEach(_ -> world.rent(true, ""));
+            scene.pass(3);
+            world.others(before).forEach(world::destroy);
+        }
+        scene.pass(60);
+
+        scene.finish();
+        scene.pass(2);
+        List<NodeRecord> records = world.history.ledger().roster().disks();
+        assertThat(records).hasSizeLessThan(30);
+        assertThat(records.getLast().disk()).as("of the worker that was only cut off").isEqualTo(84);
+        assertThat(world.servers).allSatisfy(server -> assertThat(server.node.member.membership().directory().records()).containsExactlyElementsOf(records));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import java.util.stream.IntStream;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -47,7 +48,10 @@ final class Coordinators {
     /** So often may a coordinator run out of memory while it gathers an outcome. Once may be another run's fault. */
     private static final int MOST_STARVATIONS = 3;
 
-    private static final int MOST_NAMED = 12;
+    /** No node or disk has this number, or a lower one. */
+ private static final int FIRST_VACANCY = -2;
+
+ private static final int MOST_NAMED = 12;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
@@ -190,17 +194,19 @@ final class Coordinators {
     }
 
     /**
-     * Adds workers that have been forgotten, as far as a run is {@code lacking} nodes that it once had. Others may be rented in
-     * their place, so a run that does not fit the rest waits for that, instead of failing.
+     * Adds a stand-in for each further node that a run is {@code lacking} of those that it once had, if workers have been
+     * forgotten. Others may be rented in their place, so a run that does not fit the rest waits for that, instead of failing.
      */
     private static List<Member> withVacancies(List<Member> suspected, int lacking, Facts facts) {
         if (lacking <= suspected.size()) {
             return suspected;
         }
-        List<Member> forgotten = members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer());
-        return Stream.concat(suspected.stream(), forgotten.reversed().stream())
-                .limit(lacking)
-                .toList();
+        Stream<Member> vacancies = members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer()).stream()
+                .limit(1)
+                .flatMap(like -> IntStream.iterate(FIRST_VACANCY, number -> number - 1)
+                        .limit(lacking - suspected.size())
+                        .mapToObj(number -> new Member(number, number, number, like.cores(), false, false)));
+        return Stream.concat(suspected.stream(), vacancies).toList();
     }
 
     private static List<Member> members(Facts facts, Predicate<NodeRecord> which) {
@@ -227,8 +233,7 @@ final class Coordinators {
         String nodes = holdup.disks().stream()
                 .limit(MOST_NAMED)
                 // A submission that was sent again across a recovery may name a holder by its old number.
-                .filter(disk -> disk < roster.disks().size())
-                .map(disk -> roster.disks().get(disk).address().toString())
+                .flatMap(disk -> roster.disk(disk).stream()).map(node -> node.address().toString())
                 .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
         String advice = "start them, or `idem cluster remove` those that are gone for good";
         return switch (holdup.lack()) {

@@ -73,11 +73,10 @@ final class DrainAudit {
 
     void surveyed(int disk, long begunNs, Set<String> held) {
         surveysByDisk.put(disk, new Survey(begunNs, held));
-        List<NodeRecord> nodes = term.ledger().roster().disks();
-        if (disk < nodes.size()) {
-            round.readBack.getOrDefault(nodes.get(disk).node(), new HashSet<>()).retainAll(held);
-            account(nodes.get(disk), held);
-        }
+        term.ledger().roster().disk(disk).ifPresent(node -> {
+            round.readBack.getOrDefault(node.node(), new HashSet<>()).retainAll(held);
+            account(node, held);
+ });
     }
 
     /** Records what a later leader must know if the disk is to be removed while it is down. */

@@ -216,7 +216,7 @@ final class Registrar {
             String standing = node.standing().name().toLowerCase(Locale.ROOT);
             LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
             arrivals = true;
-            changes |= node.disk() < issued.changed().size() || !plans.isEmpty();
+            changes |= (!issued.changed().isEmpty() && node.disk() <= issued.changed().getLast().disk()) || !plans.isEmpty();
         }
         changes |= !plans.equals(issued.plans());
         reviewedVersion = ledger.version();
@@ -232,8 +232,7 @@ final class Registrar {
         var view = new View(
                 stamp,
                 0,
-                ledger.roster().disks(),
-                seats.addresses(),
+                ledger.roster().disks(), ledger.roster().erasedAt(), seats.addresses(),
                 plans,
                 identities,
                 tags,

@@ -143,10 +143,10 @@ final class ReplicationCheck {
         }
 
         private void ask(List<BlobRef> some, Duration readWithin) {
-            List<NodeRecord> nodes = term.ledger().roster().disks();
-            Holders.byDisk(some).subMap(0, nodes.size()).forEach((disk, held) -> {
-                NodeRecord node = nodes.get(disk);
-                if (node.isLive()) {
+            Roster roster = term.ledger().roster();
+            Holders.byDisk(some).forEach((disk, held) -> {
+                NodeRecord node = roster.disk(disk).orElse(null);
+ if (node != null && node.isLive()) {
                     awaited++;
                     var _ = holders.ask(node.asDisk(), held, readWithin)
                             .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
@@ -180,7 +180,7 @@ final class ReplicationCheck {
         /** A disk that has been started again since it answered may have come back old. */
         private List<Integer> disksWith(BlobRef blob, Roster roster) {
             return witnesses.getOrDefault(blob.sha256(), List.of()).stream()
-                    .filter(witness -> roster.disks().get(witness.disk()).node() == witness.node())
+                    .filter(witness -> roster.disk(witness.disk()).filter(now -> now.node() == witness.node()).isPresent())
                     .map(NodeRecord::disk)
                     .toList();
         }

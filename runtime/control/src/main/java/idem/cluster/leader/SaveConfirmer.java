@@ -121,7 +121,7 @@ final class SaveConfirmer {
                     .flatMap(List::stream)
                     .distinct()
                     .filter(now::isLive)
-                    .forEach(disk -> tell(ledger.roster().disks().get(disk), run, results));
+                    .forEach(disk -> tell(ledger.roster().disk(disk).orElseThrow(), run, results));
             rounds.add(this);
             judge();
         }

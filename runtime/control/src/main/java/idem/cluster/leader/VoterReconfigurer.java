@@ -334,7 +334,7 @@ final class VoterReconfigurer {
     private Stream<NodeRecord> spares(List<VoterId> serving, Roster roster) {
         return policy.of(roster)
                 .spares(disksOf(serving, roster), seats.size())
-                .map(spare -> roster.disks().get(spare.id()));
+                .map(spare -> roster.disk(spare.id()).orElseThrow());
     }
 
     /** A forfeit ends a term, so the wait is counted from the start of this one. */

@@ -55,7 +55,7 @@ public record Ledger(
             case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
             case Entry.Leave leave -> with(roster.leave(leave.node(), next));
-            case Entry.Forget gone -> with(roster.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, next));
+            case Entry.Forget gone -> with(roster.forget(gone.nodes(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));

@@ -15,19 +15,33 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Every disk that has ever joined, by its number.
+ * Every disk that has ever joined, in the order of their numbers, but for forgotten workers whose records have been erased.
  *
  * @param history the life of the first process to join. It tells this cluster from one founded again at its addresses.
  * @param lives how many processes have joined, which is the next one's number
  * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier era
+ * @param erasedAt the ledger's version when records were last erased, or 0
  */
 public record Roster(
         @Tag(1) long history,
         @Tag(2) LeaderHistory lineage,
         @Tag(3) int lives,
         @Tag(4) List<NodeRecord> disks,
-        @Tag(5) List<Address> missed) {
-    static final Roster EMPTY = new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of());
+        @Tag(5) List<Address> missed, @Tag(6) long erasedAt) {
+    /** Every node is sent the whole roster after an erasure, so records are erased many at a time. */
+    private static final int ERASED_AT_ONCE = 64;
+
+    static final Roster EMPTY = new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of(), 0);
+
+    public Optional<NodeRecord> disk(int number) {
+        // A record is at the place of its number, or before it.
+        for (int place = Math.min(number, disks.size() - 1); place >= 0; place--) {
+            if (disks.get(place).disk() == number) {
+                return Optional.of(disks.get(place));
+            }
+        }
+        return Optional.empty();
+    }
 
     public Optional<NodeRecord> withFolder(String folder) {
         return disks.stream().filter(disk -> disk.who().folder().equals(folder)).findAny();
@@ -86,8 +100,7 @@ public record Roster(
                 disk -> disk.with(NodeState.REPLACED, version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
-            next.add(new NodeRecord(
-                    disks.size(), lives, lives, who, NodeState.LIVE, false, 0, DiskReconciliation.OPEN, version));
+            next.add(new NodeRecord(disks.isEmpty() ? 0 : disks.getLast().disk() + 1, lives, lives, who, NodeState.LIVE, false, 0, DiskReconciliation.OPEN, version));
         } else {
             next.set(
                     old.disk(),
@@ -104,7 +117,7 @@ public record Roster(
                                     : DiskReconciliation.OPEN,
                             version));
         }
-        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed);
+        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed, erasedAt);
     }
 
     Roster joinAhead(NodeIdentity who, long version) {
@@ -113,7 +126,7 @@ public record Roster(
     }
 
     Roster with(LeaderHistory next) {
-        return new Roster(history, next, lives, disks, missed);
+        return new Roster(history, next, lives, disks, missed, erasedAt);
     }
 
     Roster missing(List<Address> nodes) {
@@ -122,12 +135,21 @@ public record Roster(
                 lineage,
                 lives,
                 disks,
-                Stream.concat(missed.stream(), nodes.stream()).distinct().toList());
+                Stream.concat(missed.stream(), nodes.stream()).distinct().toList(), erasedAt);
     }
 
     Roster move(List<Integer> nodes, NodeState from, NodeState to, long version) {
         Set<Integer> moving = Set.copyOf(nodes);
         return change(disk -> moving.contains(disk.node()) && disk.standing() == from, disk -> disk.with(to, version));
+    }
+
+    /** Also erases the workers that were forgotten before, once they are many. The last record stays, since it gives the next number. */
+    Roster forget(List<Integer> nodes, long version) {
+        List<NodeRecord> kept = disks.stream()
+                .filter(disk -> disk.isServer() || !disk.standing().isRetired() || disk.standing() == NodeState.REMOVED || disk.equals(disks.getLast()))
+                .toList();
+        Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE ? this : new Roster(history, lineage, lives, kept, missed, version);
+        return rest.move(nodes, NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 
     Roster drain(int number, boolean draining, long version) {
@@ -166,6 +188,6 @@ public record Roster(
                 disks.stream()
                         .map(disk -> which.test(disk) ? how.apply(disk) : disk)
                         .toList(),
-                missed);
+                missed, erasedAt);
     }
 }

@@ -1,5 +1,7 @@
 package idem.cluster.membership;
 
+import java.util.Set;
+import java.util.NavigableMap;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
@@ -27,13 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
 public final class Directory implements DiskDirectory {
-    private record Index(
-            Map<Integer, NodeRecord> byDisk,
+    private record Index(NavigableMap<Integer, NodeRecord> byDisk,
             Map<Integer, Address> byNode,
             Map<Address, List<Integer>> byAddress,
             List<Disk> live,
             List<Disk> known) {
-        static final Index EMPTY = new Index(Map.of(), Map.of(), Map.of(), List.of(), List.of());
+        static final Index EMPTY = new Index(new TreeMap<>(), Map.of(), Map.of(), List.of(), List.of());
     }
 
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
@@ -61,8 +62,21 @@ public final class Directory implements DiskDirectory {
         if (records.isEmpty()) {
             return;
         }
-        Map<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
+        NavigableMap<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
         records.forEach(node -> byDisk.merge(node.disk(), node, Directory::newer));
+        reindex(byDisk);
+    }
+
+    /** Drops the records that a whole roster no longer has. */
+    public synchronized void dropErased(List<NodeRecord> whole) {
+        Set<Integer> listed = whole.stream().map(NodeRecord::disk).collect(Collectors.toSet());
+        NavigableMap<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
+        if (!whole.isEmpty() && byDisk.keySet().removeIf(disk -> disk < whole.getLast().disk() && !listed.contains(disk))) {
+            reindex(byDisk);
+        }
+    }
+
+    private void reindex(NavigableMap<Integer, NodeRecord> byDisk) {
         List<NodeRecord> known = byDisk.values().stream()
                 .filter(node -> !node.standing().isRetired())
                 .toList();
@@ -133,8 +147,9 @@ public final class Directory implements DiskDirectory {
 
     @Override
     public boolean isRetired(int disk) {
-        NodeRecord node = index.byDisk().get(disk);
-        return node != null && node.standing().isRetired();
+        // Records come in order, so one that is missing before another has been erased.
+        Map.Entry<Integer, NodeRecord> next = index.byDisk().ceilingEntry(disk);
+        return next != null && (next.getKey() != disk || next.getValue().standing().isRetired());
     }
 
     @Override

@@ -164,7 +164,10 @@ public final class Membership {
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
         seats.mark().learn(draws);
         seats.mark().raiseAndSync(mark);
-        directory.update(whole.changed(), latest.voters());
+        if (latest.equals(whole)) {
+ directory.dropErased(whole.changed());
+ directory.update(whole.changed(), latest.voters());
+ }
         admitted = self;
         listener.joined(self, whole.stamp().history());
         history = whole.stamp().history();
@@ -174,7 +177,10 @@ public final class Membership {
 
     /** If acting on a view fails, the last one is put back, so that a neighbour sends it again. */
     private void follow(View news) {
-        directory.update(news.changed(), news.voters());
+        if (news.erasedAt() > news.since()) {
+ directory.dropErased(news.changed());
+ }
+ directory.update(news.changed(), news.voters());
         search.votersAre(news.voters());
         if (!news.voters().equals(transport.grid().voters())) {
             LOG.info("the voters are now {}", news.voters());
@@ -185,7 +191,8 @@ public final class Membership {
             transport.follow(directory.grid(config, news.voters()));
         }
         NodeRecord self = directory.latest(Objects.requireNonNull(admitted));
-        boolean member = self.who().equals(who) && !self.standing().isRetired();
+        boolean erased = news.erasedAt() > self.changedAt() && directory.isRetired(self.disk());
+ boolean member = self.who().equals(who) && !self.standing().isRetired() && !erased;
         if (member) {
             List<NodeRecord> live =
                     directory.records().stream().filter(NodeRecord::isLive).toList();

@@ -10,7 +10,7 @@ import java.util.Optional;
 /**
  * The cluster as its leader sees it.
  *
- * @param nodes every disk that has ever joined, by its number
+ * @param nodes see {@link idem.cluster.ledger.Roster}
  * @param voters where the control group's seats are
  * @param seated whether every one of those seats is serving, with no change under way
  * @param lastRun the highest number that a run has had

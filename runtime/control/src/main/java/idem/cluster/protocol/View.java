@@ -12,7 +12,8 @@ import java.util.Map;
  * What every node must know, or the part of it that some node lacks.
  *
  * @param since the ledger's version that {@code changed} builds on, which is 0 in a whole view
- * @param changed the records that are newer than that
+ * @param changed the records that are newer than that, or all if some have been erased since
+ * @param erasedAt see {@link idem.cluster.ledger.Roster#erasedAt}
  * @param plans the plan of each run that is to have hosts
  * @param identities of those runs, and of the queued ones whose checkpoints must be kept
  * @param tags of the runs that are to have hosts; see {@link idem.cluster.transport.RunTag}
@@ -23,7 +24,7 @@ import java.util.Map;
 public record View(
         Stamp stamp,
         long since,
-        List<NodeRecord> changed,
+        List<NodeRecord> changed, long erasedAt,
         List<Address> voters,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
@@ -64,7 +65,7 @@ public record View(
     /** Returns this view for a node that is at {@code version}, given records that include all that it lacks. */
     public View after(long version, Collection<NodeRecord> records) {
         List<NodeRecord> news =
-                records.stream().filter(node -> node.changedAt() > version).toList();
-        return new View(stamp, version, news, voters, plans, identities, tags, lastRun, applied, lineage);
+                records.stream().filter(node -> node.changedAt() > version || erasedAt > version).toList();
+        return new View(stamp, version, news, erasedAt, voters, plans, identities, tags, lastRun, applied, lineage);
     }
 }

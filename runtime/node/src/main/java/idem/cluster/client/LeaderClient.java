@@ -166,7 +166,8 @@ final class LeaderClient {
             era = status.era();
             directory.clear();
         }
-        directory.update(status.nodes(), status.voters());
+        directory.dropErased(status.nodes());
+ directory.update(status.nodes(), status.voters());
     }
 
     /** @param answer gets the expected reply to any of a request's attempts, also to one that has been given up */

@@ -239,6 +239,12 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public void joined(NodeRecord self, long history) throws IOException {
             machine.joined(history);
+            // A worker whose record was erased while it was away is given a new disk's number.
+            if (store != null && who.worker() && disk != self.disk()) {
+                stopHosting();
+                store.close();
+                store = null;
+            }
             if (store == null) {
                 store = new BlobStore(
                         machine.openVolume(), machine.index(), self.disk(), transport, membership.directory(), storing);
