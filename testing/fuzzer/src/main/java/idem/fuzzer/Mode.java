@@ -20,7 +20,9 @@ enum Mode {
     SLOW,
     /** As {@link #SLOW}, and most packets of a few kinds are lost. */
     LOSSY,
-    /** The simulator of whole nodes. */
+    /** The engine's simulator, with the faults of rented machines besides. */
+ RENTED,
+ /** The simulator of whole nodes. */
     NODES,
     /** Real hosts on real threads, in this process. */
     THREADS,
@@ -46,7 +48,8 @@ enum Mode {
             case ENGINE -> Simulation.run(subject, schedule);
             case EXTREME -> HarshSchedules.extreme(subject, schedule);
             case SLOW, LOSSY -> HarshSchedules.slow(subject, schedule, this == LOSSY, givesUp);
-            case NODES -> ClusterSimulation.run(subject, 0, schedule);
+            case RENTED -> Simulation.runRented(subject, schedule);
+ case NODES -> ClusterSimulation.run(subject, 0, schedule);
             case THREADS -> RealThreads.run(subject, schedule);
             case PROCESSES -> RealProcesses.run(maze.check(), subject, schedule);
         };

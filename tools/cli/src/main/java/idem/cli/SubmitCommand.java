@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
 /** {@code idem submit}. */
 @Command(name = "submit", description = "Run a program on a cluster that is up. Ctrl-C stops the waiting, not the run.")
 final class SubmitCommand extends Subcommand {
+ private static final int MOST_CORES = 100_000;
+
     @Mixin
     private ClusterOption cluster = new ClusterOption();
 
@@ -43,6 +45,9 @@ final class SubmitCommand extends Subcommand {
             description = "Adds the results of a run that is done to the input. They are read where they lie.")
     private @Nullable String inputFrom;
 
+    @Option(names = "--cores", paramLabel = "N", description = "Cut the program for so many cores, if more nodes are yet to come (default: those that are live).")
+    private int cores;
+
     @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
     private boolean detach;
 
@@ -52,7 +57,10 @@ final class SubmitCommand extends Subcommand {
             throw CommandException.badUsage(
                     "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
         }
-        RunOptions booking = options.booking();
+        if (cores < 0 || cores > MOST_CORES) {
+ throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
+ }
+ RunOptions booking = options.booking();
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
@@ -88,7 +96,8 @@ final class SubmitCommand extends Subcommand {
     }
 
     private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {
-        program.requireOutsideInput("--cluster", cluster.folder());
+        client.expectCores(cores);
+ program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
             out.mayHold(client.status().runs().stream()
                     .filter(run -> run.origin().booking().hasKey(booking.key()))

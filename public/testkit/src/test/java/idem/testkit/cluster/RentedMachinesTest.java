@@ -147,18 +147,29 @@ class RentedMachinesTest {
     }
 
     @Test
-    void aServerIsForgottenAfterAnHour() {
+    void aServerIsForgottenAfterAnHourAndMayReturnWithAnOldDisk() {
         var scene = new Scene(Periods.on(2, 5), 3, 1);
         World world = scene.world;
-        scene.finish();
+        Server away = scene.followers().getFirst();
+ ModelDisk old = away.disk.copy();
+ scene.finish();
 
-        world.destroy(scene.followers().getFirst());
+ world.destroy(away);
 
         assertThat(scene.await(
                         "its being forgotten",
                         3700,
                         () -> world.history.ledger().roster().members() == 2))
                 .isGreaterThan(3600);
+        away.disk = old;
+        world.servers.add(away);
+        scene.cutPower();
+        world.boot(away);
+        scene.pass(20);
+        world.servers.forEach(world::boot);
+        scene.pass(20);
+        scene.finish();
+        assertThat(scene.voters()).hasSize(3);
     }
 
     @Test

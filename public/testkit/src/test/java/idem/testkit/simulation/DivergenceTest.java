@@ -1,5 +1,8 @@
 package idem.testkit.simulation;
 
+import idem.engine.run.RunCommand;
+import java.util.Objects;
+import idem.engine.host.HostSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
@@ -82,8 +85,7 @@ public class DivergenceTest {
                 "towardsALostNode",
                 "withLargeResults",
                 "ofASlowValue",
-                "withoutAValue"
-            })
+                "withoutAValue", "ofRequestsAcrossAPartialCommit", "ofChildrenAcrossAPartialCommit", "ofAValueAcrossAPartialCommit", "fromAFallback"})
     void nothingIsSavedOfAReplayThatDiffers(String way) throws Exception {
         assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, way))
                 .startsWith("FINISHED")
@@ -132,6 +134,31 @@ public class DivergenceTest {
         return replay(new Script(Workload.sized(Defaulter.class), 5, 2), 1);
     }
 
+    public static String ofRequestsAcrossAPartialCommit() {
+        return replayAcrossAPartialCommit(slowly(Fickle.class, 3));
+    }
+
+    public static String ofChildrenAcrossAPartialCommit() {
+        return replayAcrossAPartialCommit(slowly(Parent.class, 3));
+    }
+
+    public static String ofAValueAcrossAPartialCommit() {
+        return replayAcrossAPartialCommit(slowly(Defaulter.class, 2));
+    }
+
+    /** Only a saved result is left of what the source did after the fallback. */
+    public static String fromAFallback() {
+        Script script = slowly(Fickle.class, 3);
+        script.runUntilSaved(1);
+        var _ = Objects.requireNonNull(script.cluster.log.leader()).propose(new RunCommand.BeginFallback());
+        script.runUntil(() -> script.state().course().nextFallback().isPresent());
+
+        script.cluster.storage.destroyCheckpoints();
+        script.restart(script.machineOf("source"));
+        Hooks.skew = 1;
+        return endingOf(script);
+    }
+
     public static String replay() {
         return replay(new Script(Workload.sized(Mirror.class), 5, 2), 2);
     }
@@ -148,6 +175,29 @@ public class DivergenceTest {
         script.cluster.crash(script.machineOf("source"));
         script.cluster.lost = _ -> false;
         Hooks.skew = 1;
+        return endingOf(script);
+    }
+
+    /** The reader goes too, once the survivors have committed, so that only its checkpoint knows what the source first did. */
+    private static String replayAcrossAPartialCommit(Script script) {
+        script.runUntilSaved(1);
+        assertThat(script.reachesCallForCheckpoints()).isTrue();
+
+ script.cluster.slandered.add(script.machineOf("source").node);
+        Hooks.skew = 1;
+        script.runUntil(() -> script.state().course().carriedFrom() != 0);
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        script.restart(script.machineOf("reader"));
+        return endingOf(script);
+    }
+
+    /** Has the source still grinding when the first checkpoints are called for. */
+    private static Script slowly(Class<? extends Program> program, int shards) {
+        long ms = Timeline.MS;
+        return new Script(Workload.sized(program), new Conditions(5, shards, new HostSettings(1, 1 << 30, Script.TUNING), ms, ms, ms, ms, Timeline.SECOND, 0, 0));
+    }
+
+    private static String endingOf(Script script) {
         var _ = script.finish();
         RunState last = script.state();
         return last.phase() + " "

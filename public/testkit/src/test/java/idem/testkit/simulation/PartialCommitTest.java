@@ -1,62 +1,117 @@
 package idem.testkit.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import idem.engine.protocol.Direction;
-import idem.engine.wire.PacketKind;
-import idem.examples.scenarios.Scenarios;
+import java.util.stream.LongStream;
+import java.util.Objects;
+import org.objectweb.asm.Opcodes;
 import idem.examples.stencil.Stencil;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-
+import org.objectweb.asm.tree.InsnNode;
+import idem.engine.run.Phase;
+import idem.engine.run.ExecutionState;
+import idem.examples.scenarios.Scenarios;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.objectweb.asm.tree.VarInsnNode;
+import static org.assertj.core.api.Assertions.assertThat;
 /** A node is lost while checkpoints are being taken, and then every shard is restored from what the survivors commit. */
-class PartialCommitTest {
+public class PartialCommitTest {
     private static final int MACHINES = 8;
     private static final int LOSSES = 12;
 
-    static Stream<Workload> workloads() {
-        return Stream.of(
-                Workload.sized(Stencil.class, "width=4", "height=4", "steps=3000", "report_every=150"),
-                Workload.sized(Scenarios.class, "portfolios=12", "instruments=400", "days=60"));
+    @Test
+    void theRunGoesOnFromAPartialCommit() {
+        assertThat(ofRequests()).isEmpty();
+        assertThat(ofValues()).isEmpty();
     }
 
-    @ParameterizedTest
-    @MethodSource("workloads")
-    void theRunGoesOnFromAPartialCommit(Workload workload) {
-        var script = new Script(workload, MACHINES, 2 * MACHINES);
-        Cluster cluster = script.cluster;
-        var calledEpoch = new AtomicInteger();
-        cluster.lost = packet -> {
-            if (PacketKind.of(packet) == PacketKind.DIRECTION
-                    && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View view
-                    && view.standing().checkpointWanted()) {
-                calledEpoch.set(view.standing().epoch());
-            }
-            return false;
-        };
+    @Test
+    void itWouldNotIfSurvivorsDidNotSealAgain() throws Exception {
+        Patch never = Patch.result("idem/engine/links/Links", "hasLostReceiverSince", new InsnNode(Opcodes.ICONST_0));
 
-        for (int loss = 0; loss < LOSSES; loss++) {
-            if (!script.reaches(
-                    () -> calledEpoch.get() == script.state().course().epoch())) {
-                break;
-            }
+        assertThat(PatchedIdem.<List<String>>run(List.of(never), PartialCommitTest.class, "ofRequests")).isNotEmpty();
+    }
+
+    @Test
+    void norIfTheyTrustedTheAcksOfANewOwner() throws Exception {
+        Patch never = Patch.result("idem/engine/links/OutLink", "wasReplacedAfter", new InsnNode(Opcodes.ICONST_0));
+        Patch always = Patch.result("idem/engine/links/Links", "hasLostReceiverSince", new InsnNode(Opcodes.ICONST_1));
+
+        assertThat(PatchedIdem.<List<String>>run(List.of(never, always), PartialCommitTest.class, "ofRandomSchedules")).isNotEmpty();
+    }
+
+    @Test
+    void norIfTheyForgotFutures() throws Exception {
+        Patch full = Patch.prologue("idem/engine/shard/ShardImage", "commit", new InsnNode(Opcodes.ICONST_0), new VarInsnNode(Opcodes.ISTORE, 2));
+
+        assertThat(PatchedIdem.<List<String>>run(List.of(full), PartialCommitTest.class, "ofRandomSchedules")).isNotEmpty();
+    }
+
+    @Test
+    void manyLossesBeforeOneCommitAddOnlyOneLayer() {
+        var script = new Script(scenarios(40), 20, 40);
+        Cluster cluster = script.cluster;
+        assertThat(script.reachesCallForCheckpoints()).isTrue();
+
+        for (Machine machine : cluster.machines.subList(cluster.log.voters.size(), 17)) {
+            // The reports for each epoch are still on their way when the next loss ends it.
+            Machine leader = Objects.requireNonNull(cluster.log.leader()).node.machine;
+            cluster.wires.slowDown(cluster.machines.getLast(), leader, 300 * Timeline.MS);
+            cluster.slandered.add(machine.node);
+            pass(script, 200);
+        }
+        assertThat(script.state().committedEpoch()).isZero();
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+
+        assertThat(script.state().recoveries()).isEqualTo(12);
+        assertThat(script.state().course().shards()).as("an image, values and batches").allMatch(shard -> shard.checkpoint().size() <= 3);
+    }
+
+    public static List<String> ofRequests() {
+        return violationsOf(Workload.sized(Stencil.class, "width=4", "height=4", "steps=3000", "report_every=150"));
+    }
+
+    public static List<String> ofValues() {
+        return violationsOf(scenarios(12));
+    }
+
+    public static List<String> ofRandomSchedules() {
+        Subject subject = Workload.sized(LargeValuesTest.Heirlooms.class).subject();
+        return LongStream.range(0, 400)
+                .boxed()
+                .flatMap(seed -> Simulation.runRented(subject, seed).violations().stream())
+                .limit(1)
+                .map(Violation::toString)
+                .toList();
+    }
+
+    private static Workload scenarios(int portfolios) {
+        return Workload.sized(Scenarios.class, "portfolios=" + portfolios, "instruments=400", "days=60");
+    }
+
+    private static List<String> violationsOf(Workload workload) {
+        var script = new Script(workload, MACHINES, 2 * MACHINES);
+        for (int loss = 0; loss < LOSSES && script.reachesCallForCheckpoints(); loss++) {
+            ExecutionState called = script.state().course();
             // Each loss finds the checkpoints at a later stage.
-            long atNs = cluster.timeline.nowNs() + loss * Timeline.MS;
-            Machine victim = cluster.nodes.get(script.state()
-                            .ownerOf(loss % script.state().course().shards().size()))
-                    .machine;
-            var _ = script.reaches(() -> cluster.timeline.nowNs() >= atNs);
-            script.restart(victim);
-            int epoch = calledEpoch.get();
-            var _ = script.reaches(() -> script.state().committedEpoch() >= epoch);
-            cluster.machines.forEach(script::restart);
+            pass(script, loss);
+            script.restart(script.cluster.nodes.get(called.nodes()[loss % called.shards().size()]).machine);
+            var _ = script.reaches(() -> script.state().committedEpoch() >= called.epoch());
+            // In every other round the survivors live on, to act on the commit.
+            if (loss % 2 == 0) {
+                script.cluster.machines.forEach(script::restart);
+            } else if (script.state().phase() == Phase.RUNNING) {
+                script.restart(script.cluster.nodes.get(script.state().ownerOf(loss % called.shards().size())).machine);
+            }
         }
 
         Verdict verdict = script.finish();
-        assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.coverage().of("epochs committed without a lost node"))
-                .isGreaterThanOrEqualTo(LOSSES / 3);
+        if (verdict.violations().isEmpty()) {
+            assertThat(verdict.coverage().of("epochs committed without a lost node")).isGreaterThanOrEqualTo(LOSSES / 3);
+        }
+        return verdict.violations().stream().map(Violation::toString).toList();
+    }
+
+    private static void pass(Script script, int ms) {
+        long untilNs = script.cluster.timeline.nowNs() + ms * Timeline.MS;
+        var _ = script.reaches(() -> script.cluster.timeline.nowNs() >= untilNs);
     }
 }

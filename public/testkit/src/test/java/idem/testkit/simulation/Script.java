@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
@@ -46,6 +47,20 @@ final class Script {
     /** As {@link #runUntil}, but says whether the moment came. */
     boolean reaches(BooleanSupplier condition) {
         return simulation.runUntil(condition);
+    }
+
+    /** Runs until a host is sent the open epoch's call, and says whether that came. */
+    boolean reachesCallForCheckpoints() {
+        var calledEpoch = new AtomicInteger();
+        cluster.lost = packet -> {
+            if (PacketKind.of(packet) == PacketKind.DIRECTION
+                    && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View view
+                    && view.standing().checkpointWanted()) {
+                calledEpoch.set(view.standing().epoch());
+            }
+            return false;
+        };
+        return reaches(() -> calledEpoch.get() == state().course().epoch());
     }
 
     void runUntilSaved(int results) {

@@ -54,11 +54,11 @@ final class NodeReaper {
         }
     }
 
-    /** A server goes only if an operator could remove it without giving anything up. */
+    /** A server goes only if an operator could remove it without giving anything up, and saves would still wait for two machines. */
     private boolean isGone(NodeRecord node, long awayMs) {
         return node.isServer()
                 ? awayMs >= SERVER_AWAY_MS
-                        && !seats.addresses().contains(node.address())
+                        && seats.addresses().size() > 1 && !seats.addresses().contains(node.address())
                         && audit.obstacle(node).isEmpty()
                 : awayMs >= WORKER_AWAY_MS || node.leaving();
     }

@@ -55,6 +55,11 @@ public record NodeRecord(
         return !who.worker();
     }
 
+    /** A server that was only forgotten may still have a seat of an earlier time, so a recovery must know of it. */
+    public boolean isAskedInRecovery() {
+        return !standing.isRetired() || (standing == NodeState.FORGOTTEN && isServer());
+    }
+
     public Disk asDisk() {
         return new Disk(disk, who.address(), who.machine());
     }

@@ -56,6 +56,8 @@ final class Checkpoints {
     private @Nullable Stored stored;
 
     private boolean awaitsPins;
+ /** Whether the last layer is only for batches, from an earlier loss. A checkpoint can't have a layer for each loss. */
+ private boolean endsInReseal;
     /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
     private long unstoredBytes;
 
@@ -73,6 +75,11 @@ final class Checkpoints {
             Report.Usage usage) {
         Stored fitFor(int laterEpoch) {
             return new Stored(laterEpoch, added, chain, deferred, census, usage);
+        }
+
+        Stored withoutLastLayer() {
+            List<Layer> layers = added.layers().subList(0, added.layers().size() - 1);
+            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, usage);
         }
 
         Stored plus(List<Layer> more) {
@@ -195,12 +202,15 @@ final class Checkpoints {
     /** A restore sends only the batches of the last layer, so a new one takes the place of those that were sealed. */
     private void reseal(Stored last) {
         List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last, _ -> true));
-        if (links.hasLostReceiverSince(last.epoch())) {
+        Stored kept = last;
+ if (links.hasLostReceiverSince(last.epoch())) {
             byte[] layer = LayerBlob.ofBatches(links.seal());
+            kept = endsInReseal ? last.withoutLastLayer() : last;
+            endsInReseal = true;
             driver.wrote(0, layer.length, 0);
             puts.add(world.bundler().storeLate(openEpoch, layer));
         }
-        store(last.fitFor(carriedInto), puts, false);
+        store(kept.fitFor(carriedInto), puts, false);
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -293,6 +303,7 @@ final class Checkpoints {
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
         carriedInto = 0;
+ endsInReseal = false;
         unstoredBytes = 0;
         unsealed = null;
         storing = List.of();

@@ -54,6 +54,8 @@ public final class Shard {
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
+ // Its host may have missed the view of the epoch in which it got this owner.
+ carryCheckpointInto(standing);
     }
 
     public void start(byte[] initialImage) {
@@ -120,9 +122,7 @@ public final class Shard {
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
-            if (next.checkpointEpoch() < next.epoch()) {
-                checkpointer.checkpoints.carryInto(next.epoch());
-            }
+            carryCheckpointInto(next);
         }
         standing = next;
     }
@@ -397,6 +397,12 @@ public final class Shard {
     /** Names the object that ran last, which is the likely cause if the shard has failed. */
     public String lastRunning() {
         return slices.lastRunning();
+    }
+
+    private void carryCheckpointInto(Direction.Standing next) {
+        if (next.checkpointEpoch() < next.epoch()) {
+            checkpointer.checkpoints.carryInto(next.epoch());
+        }
     }
 
     /** Gets on with storing results and checkpoints. */

@@ -77,7 +77,8 @@ public final class ClusterClient implements AutoCloseable {
     private final BlobClient blobs;
     private final Duration patience;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
-    private volatile boolean refusesDoubts = true;
+    private volatile int expectedCores;
+ private volatile boolean refusesDoubts = true;
 
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
         this.transport = Transport.client(config);
@@ -181,10 +182,7 @@ public final class ClusterClient implements AutoCloseable {
             byte[] jar,
             InputHashes inputHashes,
             Consumer<UploadProgress> onProgress) {
-        int[] cores = awaitMembers(1).live().stream()
-                .filter(node -> !node.draining())
-                .mapToInt(node -> node.who().cores())
-                .toArray();
+        int[] cores = coresByNode();
         try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
             return submit(
                     identity,
@@ -463,11 +461,24 @@ public final class ClusterClient implements AutoCloseable {
         return (Reply.Admission) reply;
     }
 
+    /** Has later submissions cut finely enough for so many cores, if fewer are live. */
+    public void expectCores(int cores) {
+        expectedCores = cores;
+    }
+
     /** Returns where one run stands. */
     public RunStatus numbered(long run) {
         RunStatus status = page(run, Integer.MAX_VALUE, Duration.ZERO).status();
         refuseIf(cluster -> cluster.doubtAboutNumber(run));
         return status;
+    }
+
+    /** Takes the nodes that are yet to come to be like the largest that is live. */
+    private int[] coresByNode() {
+        int[] live = awaitMembers(1).live().stream().filter(node -> !node.draining()).mapToInt(node -> node.who().cores()).toArray();
+        int largest = IntStream.of(live).max().orElse(1);
+        int coming = Math.ceilDiv(Math.max(0, expectedCores - IntStream.of(live).sum()), largest);
+        return IntStream.concat(IntStream.of(live), IntStream.generate(() -> largest).limit(coming)).toArray();
     }
 
     private Reply.Watched page(long run, int knownResults, Duration wait) {

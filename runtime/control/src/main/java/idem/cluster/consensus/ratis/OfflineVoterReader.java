@@ -75,7 +75,7 @@ public record OfflineVoterReader(List<RunListing> runs, List<Address> nodes, lon
                         .flatMap(parts -> parts)),
                 Stream.of(
                                 replay.ledger.roster().disks().stream()
-                                        .filter(node -> !node.standing().isRetired())
+                                        .filter(NodeRecord::isAskedInRecovery)
                                         .map(NodeRecord::address),
                                 replay.ledger.roster().missed().stream(),
                                 Stream.ofNullable(
