@@ -23,7 +23,7 @@ export function chart(points, layers, faults, atLeast = 1) {
     return [
       shape('line', {class: 'rule', x1: LEFT, x2: WIDTH, y1: y(i * step), y2: y(i * step)}),
       shape('text', {x: LEFT - 6, y: y(i * step) + 4, 'text-anchor': 'end'}, compact(i * step)),
-      shape('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': anchor}, duration(ms))];
+      shape('text', {x: x(ms), y: HEIGHT - 4, 'text-anchor': anchor}, last < 8000 ? `${(ms / 1000).toFixed(2)} s` : duration(ms))];
   });
   const areas = layers.map((layer, i) => shape('g', {class: layer},
       shape('polygon', {class: 'area', points: [...edge(i + 1), ...edge(i).reverse()].join(' ')}),
