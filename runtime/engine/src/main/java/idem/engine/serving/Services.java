@@ -6,6 +6,7 @@ import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
 import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
 import idem.api.spi.Misuse;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
@@ -152,6 +153,11 @@ public final class Services extends Activity {
     }
 
     @Override
+    public InputReader input() {
+        return population.program().input();
+    }
+
+    @Override
     public void log(String label, String text, @Nullable Throwable thrown) {
         ActiveObject object = running();
         var author = LogMessage.Author.ofObject(object.id, object.name);
@@ -206,7 +212,7 @@ public final class Services extends Activity {
         if (receiver == holder.id) {
             holder.fromSelf = population.post().inbox(channel);
         }
-        return population.post().outbox(channel).reference(holder, protocol, name);
+        return population.sends().outbox(channel).reference(protocol, name);
     }
 
     WordList encode(@Nullable Object value) {

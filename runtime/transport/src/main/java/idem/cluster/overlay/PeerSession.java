@@ -3,6 +3,7 @@ package idem.cluster.overlay;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
+import idem.cluster.transport.HopTimer;
 import idem.cluster.transport.Linger;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.PendingCalls;
@@ -197,7 +198,7 @@ final class PeerSession {
         usual = grid.usual(self, peer);
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
-        } else if (!open) {
+        } else if (!open || (wasUsual && grid.burdensDedicated(path) && !grid.burdensDedicated(usual))) {
             change(usual);
         }
     }
@@ -308,7 +309,9 @@ final class PeerSession {
             unescorted = frame.linger().equals(Linger.NONE) ? sent + 1 : unescorted;
         }
         receipts.sent(frame);
-        return hops.send(path.route(), frame.in(receipts.envelope(life, ++sent, path)));
+        HopTimer timer = HopTimer.start(links.loop().nanoTime());
+        return hops.send(
+                path.route(), frame.in(receipts.envelope(life, ++sent, path).timedBy(timer)));
     }
 
     private void signal(Frame signal, Path along) {
