@@ -48,6 +48,7 @@ public final class Coordinator {
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
     private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final ChurnDetector churn = new ChurnDetector();
     private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
@@ -114,13 +115,18 @@ public final class Coordinator {
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
-            if (course.committed() != termination.epoch()) {
+            boolean recovered =
+                    known != null && course.recoveries() > known.course().recoveries();
+            if (recovered) {
+                churn.recovered(nanoClock.getAsLong());
+            }
+            if (recovered || course.committed() != termination.epoch()) {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
             var views = new Views(state, pool.live(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
-            checkpointWanted = false;
+            checkpointWanted = known.epoch().isPartial();
             results.seeEpoch(course);
             broadcaster.announce(views, previous, checkpointWanted);
         }
@@ -134,11 +140,12 @@ public final class Coordinator {
         }
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
+            case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> results.hear(node, published, known.course());
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.CheckpointLost lost -> startAfresh(known, lost.shard(), lost.incarnation());
+            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation());
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full ->
@@ -203,11 +210,13 @@ public final class Coordinator {
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();
             scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
+            mover.recover(now, checkpointWanted, nowNs);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {
             finish(now.course());
+        } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
+            commitSurvivors(now);
         } else if (now.epoch().isComplete()) {
             commit(now);
         } else {
@@ -235,7 +244,7 @@ public final class Coordinator {
     /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        boolean due = seemsOver || now.epoch().isUrgent() || scheduler.isDue(nowNs);
+        boolean due = seemsOver || churn.wantsCheckpoint() || now.epoch().isUrgent() || scheduler.isDue(nowNs);
         boolean mayMove = !results.isWithholding() && !(due && movedSinceCommit(now.course()));
         boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {
@@ -255,9 +264,18 @@ public final class Coordinator {
         broadcaster.announce(now.views(), now.epoch().number(), checkpointWanted);
     }
 
+    /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
+    private void commitSurvivors(EpochContext now) {
+        scheduler.completed(
+                nanoClock.getAsLong(),
+                now.epoch().longestSnapshotNs(),
+                now.epoch().busyShares(pool.coresByNode()).getMax());
+        proposeCommit(now, RunCommand.Verdict.MOVING);
+    }
+
     private void commit(EpochContext now) {
         int epoch = now.epoch().number();
-        List<Report.Checkpoint> checkpoints = now.epoch().checkpoints();
+
         if (termination.epoch() != epoch) {
             termination = termination.then(epoch, now.epoch().census());
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
@@ -273,16 +291,19 @@ public final class Coordinator {
             verdict = RunCommand.Verdict.MOVING;
         }
         String fault = verdict == RunCommand.Verdict.ENDED ? termination.audit(results.saved()) : null;
-        RunCommand command = fault != null
-                ? new RunCommand.Fail(fault)
-                : new RunCommand.Commit(
-                        epoch,
-                        checkpoints.stream().map(Report.Checkpoint::layer).toList(),
-                        verdict,
-                        (nanoClock.getAsLong() - runningSinceNs) / 1_000_000);
+        if (fault != null) {
+            proposer.decide(new RunCommand.Fail(fault));
+        } else {
+            proposeCommit(now, verdict);
+        }
+    }
+
+    private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {
+        long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
+        churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
-        proposer.decide(command);
+        proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {
@@ -296,7 +317,7 @@ public final class Coordinator {
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
         if (outage.favoursStartingAfresh(now.course())) {
-            startAfresh(now, away.shard(), away.incarnation());
+            rollBack(now, away.shard(), away.incarnation());
         }
     }
 
@@ -312,7 +333,7 @@ public final class Coordinator {
         outage.hear(lack, disks, runningSinceNs);
     }
 
-    private void startAfresh(EpochContext now, int shard, int incarnation) {
+    private void rollBack(EpochContext now, int shard, int incarnation) {
         if (!pool.admitted().isEmpty() && now.course().isCurrent(shard, incarnation)) {
             mover.deal(now, RunCommand.Cause.LOST_CHECKPOINT);
         }

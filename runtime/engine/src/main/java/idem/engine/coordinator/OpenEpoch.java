@@ -1,22 +1,26 @@
 package idem.engine.coordinator;
 
+import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.ExecutionState;
-import java.util.ArrayList;
+import idem.engine.run.RunCommand;
+import idem.engine.run.ShardRecord;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
@@ -25,11 +29,14 @@ final class OpenEpoch {
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private final Set<Integer> awaitingPins = new TreeSet<>();
+    private final long participants;
+
     private boolean crowded;
 
     OpenEpoch(ExecutionState course) {
         this.course = course;
         course.shards().forEach(shard -> owners.add(shard.owner().node()));
+        participants = course.shards().stream().filter(this::takesPart).count();
     }
 
     int number() {
@@ -76,8 +83,26 @@ final class OpenEpoch {
         return isSealed() && awaitingPins.isEmpty();
     }
 
-    List<Report.Checkpoint> checkpoints() {
-        return new ArrayList<>(checkpoints.values());
+    /** See {@link ExecutionState#checkpointEpoch}. */
+    boolean isPartial() {
+        return course.checkpointEpoch() < number();
+    }
+
+    /** Says whether any shard that takes part in the checkpoints would be left in place by some moves. */
+    boolean hasSurvivorsOf(List<RunCommand.Move> moves) {
+        return moves.stream()
+                        .filter(move -> takesPart(course.shards().get(move.shard())))
+                        .count()
+                < participants;
+    }
+
+    /** Returns each shard's part in the commit of the complete epoch. */
+    List<NewLayers> layers() {
+        return IntStream.range(0, course.shards().size())
+                .mapToObj(shard -> takesPart(course.shards().get(shard))
+                        ? Objects.requireNonNull(checkpoints.get(shard)).layer()
+                        : new NewLayers(course.shards().get(shard).checkpoint(), 0))
+                .toList();
     }
 
     TerminationCounts census() {
@@ -127,8 +152,12 @@ final class OpenEpoch {
                 busy.getAverage());
     }
 
+    private boolean takesPart(ShardRecord shard) {
+        return shard.owner().incarnation() <= course.checkpointEpoch();
+    }
+
     private boolean isSealed() {
-        return checkpoints.size() == course.shards().size();
+        return checkpoints.size() == participants;
     }
 
     /** A host that misses this goes on reporting that it waits, and is told again. */

@@ -8,6 +8,7 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
@@ -18,9 +19,20 @@ public sealed interface RunCommand {
                 : new FinishInTrouble(blob, outcome.report().getFirst());
     }
 
-    /** Gives shards new owners. */
+    /**
+     * Gives shards new owners.
+     *
+     * @param carriesOver whether the other shards go on with the checkpoints that they are taking, instead of abandoning them
+     */
     @Tag(6)
-    record Reassign(@Tag(1) int epoch, @Tag(2) List<Move> moves) implements RunCommand {
+    record Reassign(
+            @Tag(1) int epoch,
+            @Tag(2) List<Move> moves,
+            @Tag(3) boolean carriesOver) implements RunCommand {
+        public Reassign(int epoch, List<Move> moves) {
+            this(epoch, moves, false);
+        }
+
         public long count(Cause cause) {
             return moves.stream().filter(move -> move.cause() == cause).count();
         }
@@ -46,6 +58,19 @@ public sealed interface RunCommand {
             @Tag(3) Verdict verdict,
             @Tag(4) long ranMs) implements RunCommand {}
 
+    /** Sets the committed checkpoints aside as a {@link Fallback}, in place of any that is not yet secured. */
+    @Tag(20)
+    record BeginFallback() implements RunCommand {}
+
+    /**
+     * Says that the servers have a {@link Fallback}, which then takes the place of the one before it.
+     *
+     * @param holders the further disks that have its layers, by hash
+     */
+    @Tag(21)
+    record SecureFallback(@Tag(1) int committed, @Tag(2) SortedMap<String, List<Integer>> holders)
+            implements RunCommand {}
+
     /** Saves results, unless the shard has since been taken from the copy that published them. */
     @Tag(7)
     record Save(
@@ -54,6 +79,10 @@ public sealed interface RunCommand {
             @Tag(3) List<SavedResult> results,
             @Tag(4) List<ResultTrace> traces)
             implements RunCommand {}
+
+    /** Has chunks of results that are still being written kept and repaired, until those are saved or the run stops. */
+    @Tag(8)
+    record Keep(@Tag(1) List<BlobRef> chunks) implements RunCommand {}
 
     @Tag(4)
     record Finish(@Tag(1) BlobRef outcome) implements RunCommand {}
@@ -90,7 +119,7 @@ public sealed interface RunCommand {
         PLACEMENT,
         @Tag(2)
         LOST_NODE,
-        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard starts from the beginning. */
+        /** A checkpoint can't be had. Its senders have trimmed their logs, so every shard goes back to a {@link Fallback}, or to the beginning. */
         @Tag(3)
         LOST_CHECKPOINT
     }

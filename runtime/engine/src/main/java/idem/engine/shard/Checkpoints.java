@@ -19,7 +19,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned. */
+/**
+ * Sees a shard's checkpoint through: taken, sealed with the batches in flight, stored, and committed or abandoned.
+ *
+ * <p>When other shards are lost, it is carried into the next epoch. Those stay at older checkpoints, and pin nothing. So this one
+ * must hold all that it has sent them since, and every value that they may ask for. If it is sealed already, further layers add that.
+ */
 final class Checkpoints {
     /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
     private static final int LEAST_LAYER_EPOCHS = 128;
@@ -42,10 +47,15 @@ final class Checkpoints {
     /** That of the checkpoint under way, or 0. */
     private int openEpoch;
 
+    /** The epoch that it has been carried into, or 0. */
+    private int carriedInto;
+
     private @Nullable Taken unsealed;
     private List<CompletableFuture<Layer>> storing = List.of();
+    /** It is null while layers are being stored. */
     private @Nullable Stored stored;
 
+    private boolean awaitsPins;
     /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
     private long unstoredBytes;
 
@@ -53,6 +63,7 @@ final class Checkpoints {
 
     record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
+    /** @param epoch the one whose commit it is fit for */
     private record Stored(
             int epoch,
             NewLayers added,
@@ -60,6 +71,10 @@ final class Checkpoints {
             DeferredValues deferred,
             TerminationCounts census,
             Report.Usage usage) {
+        Stored fitFor(int laterEpoch) {
+            return new Stored(laterEpoch, added, chain, deferred, census, usage);
+        }
+
         Stored plus(List<Layer> more) {
             List<Layer> layers =
                     Stream.concat(added.layers().stream(), more.stream()).toList();
@@ -144,7 +159,8 @@ final class Checkpoints {
         TerminationCounts census =
                 taken.census().plus(links.hasAllArrived() ? TerminationCounts.NOTHING : TerminationCounts.IN_FLIGHT);
         var none = new NewLayers(List.of(), image.kept());
-        var sealed = new Stored(epoch, none, image.chain(), taken.deferred(), census, taken.usage());
+        var sealed =
+                new Stored(Math.max(epoch, carriedInto), none, image.chain(), taken.deferred(), census, taken.usage());
         unsealed = null;
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
         List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
@@ -152,7 +168,39 @@ final class Checkpoints {
         for (int i = 0; i < puts.size(); i++) {
             countUntilStored(epoch, ifLarge(contents.get(i).length), puts.get(i));
         }
-        store(sealed, puts);
+        if (isCarried()) {
+            store(
+                    sealed,
+                    Stream.concat(puts.stream(), putDeferred(sealed, _ -> true).stream())
+                            .toList(),
+                    false);
+        } else {
+            store(sealed, puts, !sealed.deferred().isEmpty());
+        }
+    }
+
+    /** Hears that the checkpoint, taken or not, is now for the commit of {@code epoch}. The links must know its owners. */
+    void carryInto(int epoch) {
+        carriedInto = epoch;
+        Stored last = stored;
+        if (last != null) {
+            reseal(last);
+        }
+    }
+
+    boolean isCarried() {
+        return carriedInto != 0;
+    }
+
+    /** A restore sends only the batches of the last layer, so a new one takes the place of those that were sealed. */
+    private void reseal(Stored last) {
+        List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last, _ -> true));
+        if (links.hasLostReceiverSince(last.epoch())) {
+            byte[] layer = LayerBlob.ofBatches(links.seal());
+            driver.wrote(0, layer.length, 0);
+            puts.add(world.bundler().storeLate(openEpoch, layer));
+        }
+        store(last.fitFor(carriedInto), puts, false);
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -169,26 +217,31 @@ final class Checkpoints {
     /** Completes a checkpoint that has waited for its epoch's pins. A repeat does nothing. */
     void storeDeferred(int epoch, Predicate<FutureName> pinned) {
         Stored first = stored;
-        if (first == null || first.epoch() != epoch || first.deferred().isEmpty()) {
+        if (first == null || first.epoch() != epoch || !awaitsPins) {
             return;
         }
-        stored = null;
-        first.deferred().retain(pinned);
-        List<CompletableFuture<Layer>> puts = List.of();
-        if (!first.deferred().isEmpty()) {
-            byte[] layer = first.deferred().takeLayer();
-            driver.wrote(layer.length, 0, 0);
-            puts = List.of(world.bundler().storeLate(epoch, layer));
+        store(first, putDeferred(first, pinned), false);
+    }
+
+    private List<CompletableFuture<Layer>> putDeferred(Stored checkpoint, Predicate<FutureName> wanted) {
+        DeferredValues values = checkpoint.deferred().take(wanted);
+        if (values.isEmpty()) {
+            return List.of();
         }
-        store(first, puts);
+        byte[] layer = values.toLayer();
+        driver.wrote(layer.length, 0, 0);
+        return List.of(world.bundler().storeLate(openEpoch, layer));
     }
 
     /** Adds some layers to a checkpoint once they are stored, and reports it. */
-    private void store(Stored before, List<CompletableFuture<Layer>> puts) {
+    private void store(Stored before, List<CompletableFuture<Layer>> puts, boolean thenAwaitsPins) {
+        int epoch = openEpoch;
+        stored = null;
+        awaitsPins = thenAwaitsPins;
         storing = puts;
         var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
-                    if (openEpoch != before.epoch()) {
+                    if (openEpoch != epoch) {
                         return;
                     }
                     if (failure != null) {
@@ -201,13 +254,17 @@ final class Checkpoints {
                     }
                     Stored now = before.plus(
                             puts.stream().map(CompletableFuture::join).toList());
+                    if (now.epoch() < carriedInto) {
+                        reseal(now);
+                        return;
+                    }
                     stored = now;
                     driver.checkpointed(
                             now.epoch(),
                             new Report.Checkpoint(
                                     shard,
                                     onTop(now.added().layers(), now.added().kept()),
-                                    !now.deferred().isEmpty(),
+                                    awaitsPins,
                                     now.census(),
                                     now.usage()));
                 }));
@@ -235,6 +292,7 @@ final class Checkpoints {
         Stored last = stored;
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
+        carriedInto = 0;
         unstoredBytes = 0;
         unsealed = null;
         storing = List.of();

@@ -111,13 +111,18 @@ public final class Shard {
     public void see(RunView outlook) {
         Direction.Standing next = outlook.standing();
         if (next.epoch() != standing.epoch()) {
-            checkpointer.endEpoch(next.committed());
+            if (next.checkpointEpoch() != standing.checkpointEpoch()) {
+                checkpointer.endEpoch(next.committed());
+            }
             parts.links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
                 parts.sends.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
+            if (next.checkpointEpoch() < next.epoch()) {
+                checkpointer.checkpoints.carryInto(next.epoch());
+            }
         }
         standing = next;
     }
@@ -156,6 +161,10 @@ public final class Shard {
     /** Lists the shards whose words or values it would doubt, if they started again. */
     public BitSet sources() {
         return replays.sources();
+    }
+
+    public void kept(List<BlobRef> chunks) {
+        parts.results.kept(chunks);
     }
 
     public void storeAgain(List<BlobRef> blobs) {
@@ -201,15 +210,17 @@ public final class Shard {
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.unsaved() > 0;
+        return parts.links.hasTimers() || parts.results.hasTimers();
     }
 
     public boolean isCheckpointDue() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.epoch();
+        return standing.checkpointWanted()
+                && parts.links.checkpointed() < standing.checkpointEpoch()
+                && parts.incarnation <= standing.checkpointEpoch();
     }
 
     public void checkpointIfDue() {
-        checkpointer.takeIfDue(standing.epoch(), isCheckpointDue());
+        checkpointer.takeIfDue(standing, isCheckpointDue());
         slices.turnToMessages();
     }
 
@@ -302,9 +313,9 @@ public final class Shard {
         parts.tasks.setLacksRoom(lacksRoom);
     }
 
-    /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
-    public boolean hasTooManyTasks() {
-        return parts.tasks.isCrowded();
+    /** Says whether its objects must wait for their tasks or for the storing of their results, which needs no commit. */
+    public boolean isCrowded() {
+        return parts.isCrowded();
     }
 
     public boolean isEmpty() {
@@ -371,7 +382,7 @@ public final class Shard {
 
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
-        return OutcomeReporter.of(parts.index, parts.population);
+        return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
     }
 
     public ObjectSummary glance(Map<String, Double> coresByObject) {
