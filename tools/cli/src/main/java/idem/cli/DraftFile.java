@@ -59,6 +59,17 @@ final class DraftFile implements AutoCloseable {
         return new DraftFile(path, channel, true);
     }
 
+    /** Gives a file new content, whole or not at all. */
+    static void replace(Path file, byte[] content) throws IOException {
+        Path folder = file.resolveSibling(".");
+        try (var draft = in(folder)) {
+            draft.write(content);
+            draft.sync();
+            Files.move(draft.path, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+        syncFolder(folder);
+    }
+
     /** Says whether a file's name is that of a draft, such as a process that was killed may have left. */
     static boolean isDraft(String name) {
         return name.startsWith(PREFIX) && name.endsWith(SUFFIX);
@@ -104,11 +115,6 @@ final class DraftFile implements AutoCloseable {
             // Some file systems have no links. A move also refuses a name that is taken, but not in one step.
             Files.move(path, file);
         }
-    }
-
-    void replace(Path file) throws IOException {
-        sync();
-        Files.move(path, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override

@@ -94,12 +94,7 @@ final class ManifestOption {
         String text = ManifestText.format(manifest.get());
         try {
             if (isPlainFile(destination)) {
-                Path folder = destination.resolveSibling(".");
-                try (var draft = DraftFile.in(folder)) {
-                    draft.write(text.getBytes(StandardCharsets.UTF_8));
-                    draft.replace(destination);
-                }
-                DraftFile.syncFolder(folder);
+                DraftFile.replace(destination, text.getBytes(StandardCharsets.UTF_8));
             } else {
                 writeThrough(destination, text);
             }
@@ -108,18 +103,12 @@ final class ManifestOption {
         }
     }
 
-    Manifest load(@Nullable Path results) {
+    LoadedManifest load(@Nullable Path results) {
         Path file = locate(results);
         if (file == null) {
             throw CommandException.badUsage("say which run to verify, with --out DIR or --manifest FILE or both");
         }
-        try {
-            return ManifestText.parse(file.toString(), Files.readString(file));
-        } catch (IOException e) {
-            throw CommandException.badUsage("can't read the manifest " + file + " ("
-                    + FileTrouble.reason(e)
-                    + "); name it with --manifest, or fetch a cluster's with `idem results --manifest FILE`");
-        }
+        return LoadedManifest.read(file);
     }
 
     /** If a stream of the command's were opened anew, it would have two offsets, and what follows would overwrite the text. */

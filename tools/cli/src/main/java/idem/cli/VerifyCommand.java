@@ -69,13 +69,28 @@ final class VerifyCommand extends Subcommand {
     @Option(names = "--complete", description = "Exit with 1 unless the record is of a run that went on to its end.")
     private boolean mustBeComplete;
 
+    @Option(
+            names = "--signer",
+            paramLabel = "FILE",
+            description = "Exit with 1 unless the manifest is signed by this Ed25519 public key.")
+    private @Nullable Path signer;
+
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
 
     @Override
     public Integer call() {
-        Manifest recorded = manifest.load(results);
+        LoadedManifest file = manifest.load(results);
+        Manifest recorded = file.manifest();
+        if (!checkSignature(file)) {
+            json.print(
+                    "not signed: the run was not repeated",
+                    verdict.put("identity", recorded.identity())
+                            .put("identical", false)
+                            .put("differences", differences));
+            return ExitCode.RUN_FAILED;
+        }
         // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
         List<String> settings = recorded.provenance().settings();
         program.setByDefault(settings);
@@ -106,6 +121,20 @@ final class VerifyCommand extends Subcommand {
                         .put("notes", match.notes())
                         .put("differences", differences));
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+
+    /** A signature proves nothing without a key that the auditor trusts, so it is then only noted. */
+    private boolean checkSignature(LoadedManifest file) {
+        if (signer == null) {
+            if (Files.exists(file.signature())) {
+                stderr().println("note: " + file.signature() + " is not checked without --signer");
+            }
+            return true;
+        }
+        Optional<String> fault = Signatures.findFault(file, signer);
+        report(fault.stream().toList());
+        verdict.put("signed", fault.isEmpty());
+        return fault.isEmpty();
     }
 
     private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {

@@ -287,7 +287,7 @@ class RecoverCommandTest {
 
     private String identityIn(String name) {
         return Objects.requireNonNull(
-                new ManifestOption().load(folder.resolve(name)).identity());
+                new ManifestOption().load(folder.resolve(name)).manifest().identity());
     }
 
     private Invocation succeed(Object... arguments) {

@@ -42,7 +42,7 @@ class TrueRecordsTest {
     void theManifestHasTheHashOfTheBytesThatTheWiringRead() throws IOException {
         Files.createSymbolicLink(input.resolve("rates.csv"), Path.of("/proc/sys/kernel/random/uuid"));
         assertThat(echo("reference").exitCode()).isZero();
-        var manifest = new ManifestOption().load(out);
+        var manifest = new ManifestOption().load(out).manifest();
         assertThat(manifest.provenance().inputs().get("rates.csv"))
                 .isEqualTo(manifest.results().get("echo.txt"));
 
@@ -68,7 +68,7 @@ class TrueRecordsTest {
         }
         Shell ran = inAProcess("JAVA_TOOL_OPTIONS=-Xmx80m idem reference echo.jar --input input --out out");
         assertThat(ran.exitCode()).as(ran.output()).isZero();
-        assertThat(new ManifestOption().load(out).provenance().inputs())
+        assertThat(new ManifestOption().load(out).manifest().provenance().inputs())
                 .containsEntry("unread", "20492a4d0d84f8beb1767f6616229f85d44c2827b64bdbfb260ee12fa1109e0e");
     }
 
