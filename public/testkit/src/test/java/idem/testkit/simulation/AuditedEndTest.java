@@ -9,25 +9,27 @@ import idem.api.Wiring;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 
 /** A run finishes only if all that came was served, and all that was published was saved. */
 public class AuditedEndTest {
-    private static final String WORD_QUEUE = "idem/engine/channels/WordQueue";
+    private static final String BLOCK_QUEUE = "idem/engine/channels/BlockQueue";
 
     @Test
     void lookingAtQueuesNeedsNoMemoryAndLosesNoRequest() throws Exception {
-        Patch starved = Patch.prologue("idem/engine/blocks/BlockPool", "take", hook("noMemoryForLooking"));
+        Patch starved = Patch.prologue("idem/engine/blocks/Blocks", "allocate", hook("noMemoryForLooking"));
         assertThat(run("lookAtQueues", starved)).isEmpty();
     }
 
     @Test
     void requestsThatVanishFromAQueueFailTheRun() throws Exception {
         Patch forgetsTheRest = Patch.prologue(
-                WORD_QUEUE,
-                "dropFront",
+                BLOCK_QUEUE,
+                "dropHead",
                 Patch.load(0),
-                new MethodInsnNode(Opcodes.INVOKEVIRTUAL, WORD_QUEUE, "clear", "()V"));
+                Patch.load(0),
+                Patch.field(BLOCK_QUEUE, "head", "J"),
+                new FieldInsnNode(Opcodes.PUTFIELD, BLOCK_QUEUE, "tail", "J"));
         assertThat(run("lookAtQueues", forgetsTheRest))
                 .singleElement()
                 .asString()

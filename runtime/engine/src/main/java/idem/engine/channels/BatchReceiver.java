@@ -45,7 +45,7 @@ public final class BatchReceiver {
         return segments;
     }
 
-    /** Takes a batch as {@link BatchWriter} lays it out. Queues take their own share of whatever they will read later. */
+    /** Takes a batch as {@link BatchWriter} lays it out. Nothing refers to its bytes afterwards. */
     public void apply(int fromNode, byte[] header, SharedBytes batch, long arrivedNs, long nowNs) {
         int fromShard = Header.fromShard(header);
         var in = new ByteSource(batch.array()).seek(batch.start());
@@ -58,13 +58,12 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
-        channelTable.heldBatches.nextBatch(batch.length());
         in.seek(segmentsStart);
         long leastSlackNs = Long.MAX_VALUE;
         while (in.position() < segmentsEnd) {
             Inbox inbox = channelTable.receiving(in.signed(), in.signed(), in.unsigned() != 0);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            segment(inbox, in, batch, cells);
+            segment(inbox, in, cells);
         }
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);
@@ -80,7 +79,7 @@ public final class BatchReceiver {
             return false;
         }
         inbox.hash = endHash;
-        inbox.takeCopy(words, from, to);
+        inbox.takeCopy(words, from, to, positions);
         segments++;
         return true;
     }
@@ -104,7 +103,7 @@ public final class BatchReceiver {
         return cells;
     }
 
-    private void segment(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
+    private void segment(Inbox inbox, ByteSource in, Cell[] cells) {
         long start = in.unsigned();
         int positions = (int) in.unsigned();
         long startHash = in.getLong();
@@ -112,7 +111,7 @@ public final class BatchReceiver {
         for (long left = in.unsigned(); left > 0; left--) {
             mentioned.add(cells[in.below(cells.length)]);
         }
-        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
+        if (inbox.take(start, startHash, endHash, positions, in, mentioned)) {
             segments++;
         }
         mentioned.clear();

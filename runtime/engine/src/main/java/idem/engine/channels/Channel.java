@@ -6,7 +6,9 @@ import idem.verifier.program.ObjectIds;
 
 /** Names a stream: the requests of one object to another, or its replies to the other's. */
 public record Channel(long sender, long receiver, boolean replies) {
-    private static final long SORTED = -2;
+    /** Stands for the sender of a merge's sorted queue. */
+    static final long SORTED = -2;
+
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     public static Channel requests(long sender, long receiver) {

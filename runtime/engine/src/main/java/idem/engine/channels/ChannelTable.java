@@ -2,11 +2,15 @@ package idem.engine.channels;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.blocks.BlockPool;
 import idem.engine.blocks.Blocks;
+import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureTable;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
@@ -25,34 +29,38 @@ public final class ChannelTable implements Deliveries {
     private final int shard;
     private final LongToIntFunction shardOf;
     private final FutureTable futures;
-    private final Blocks blocks;
-    private final Slots<Inbox> rows = new Slots<>();
     private final BatchAssembler dispatch;
     private final long queueBudgetWords;
     private final LongSupplier nanoClock;
 
-    final Inboxes inboxes = new Inboxes();
-    final HeldBatches heldBatches;
+    final Blocks blocks;
+    final SealedBlocks sealedBlocks;
+    final EntryReader entryReader = new EntryReader();
+    final MergeRound mergeRound;
+    private final Inboxes inboxes = new Inboxes();
     private final CatchUp catchUp;
 
-    private BlockPool buffers = BlockPool.ofThisThread();
+    /** In the order of their making. None is empty. */
+    private final SequencedSet<InboxGroup> groups = new LinkedHashSet<>();
+
+    private final SequencedSet<InboxGroup> groupsWithRoom = new LinkedHashSet<>();
 
     /** How many words have come, on all channels together. */
     long receivedWords;
 
-    /** About how many of those are still queued. */
+    /** How many of those are still queued. */
     long queuedWords;
 
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
-    long forgottenImbalance;
+    private long forgottenImbalance;
 
     boolean phaseEnded;
 
-    private @Nullable Nursery nursery;
+    private @Nullable Receivers receivers;
     private @Nullable Senders sendingEnds;
 
-    /** Hears when a parent starts and stops using a child of this shard. */
-    public interface Nursery {
+    /** The shard's objects. They also hear when a parent starts and stops using a child among them. */
+    public interface Receivers extends Turns {
         void conceive(long child, Inbox fromParent);
 
         void release(long child);
@@ -60,7 +68,7 @@ public final class ChannelTable implements Deliveries {
         boolean isReleased(long child);
     }
 
-    /** Makes a post whose receivers invite about {@code queueBudgetBytes} between them. */
+    /** Makes a table whose receivers invite about {@code queueBudgetBytes} between them. */
     public ChannelTable(
             int shard,
             LongToIntFunction shardOf,
@@ -77,11 +85,12 @@ public final class ChannelTable implements Deliveries {
         this.dispatch = dispatch;
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
         catchUp = new CatchUp(dispatch);
-        heldBatches = new HeldBatches(queueBudgetBytes);
+        sealedBlocks = new SealedBlocks(blocks);
+        mergeRound = new MergeRound(blocks, queueBudgetWords);
     }
 
-    public void tell(Nursery listener, Senders senders) {
-        nursery = listener;
+    public void tell(Receivers objects, Senders senders) {
+        receivers = objects;
         sendingEnds = senders;
     }
 
@@ -90,23 +99,8 @@ public final class ChannelTable implements Deliveries {
     }
 
     @Override
-    public int rowOf(Channel channel) {
-        Inbox inbox = receiving(channel.sender(), channel.receiver(), channel.replies());
-        inbox.row = rows.add(inbox);
-        return inbox.row;
-    }
-
-    @Override
-    public void append(int row, long firstBlock, long lastBlock, long positions) {
-        Inbox inbox = requireNonNull(rows.get(row));
-        for (long block = firstBlock, next; block != 0; block = next) {
-            for (int i = 0; i < blocks.mentionCount(block); i++) {
-                inbox.attach(blocks.mentioned(block, i));
-            }
-            inbox.takeCopy(blocks.array(block), Blocks.first(block), Blocks.first(block) + blocks.used(block));
-            next = blocks.next(block);
-            blocks.free(block);
-        }
+    public Inbox receiving(Channel channel) {
+        return receiving(channel.sender(), channel.receiver(), channel.replies());
     }
 
     @Override
@@ -121,16 +115,16 @@ public final class ChannelTable implements Deliveries {
         return inbox != null && Math.max(inbox.invited, inbox.creditAt) > limit;
     }
 
-    /** Must be called whenever the shard may have moved to another thread. */
-    public void enterThread() {
-        buffers = BlockPool.ofThisThread();
-    }
-
     public Inbox inbox(Channel channel) {
         Inbox inbox = inboxes.find(channel);
         if (inbox == null) {
-            inbox = new Inbox(this, channel);
+            InboxGroup group = groupWithRoom();
+            inbox = new Inbox(this, group, channel);
             inboxes.add(inbox);
+            group.add(inbox);
+            if (group.isFull()) {
+                groupsWithRoom.remove(group);
+            }
         }
         return inbox;
     }
@@ -154,12 +148,24 @@ public final class ChannelTable implements Deliveries {
 
     /** Returns this shard's part of {@link idem.engine.protocol.TerminationCounts#imbalance}. */
     public long imbalance() {
-        long sum = forgottenImbalance;
+        return forgottenImbalance
+                - groups.stream().mapToLong(InboxGroup::digest).sum();
+    }
 
-        for (Inbox inbox : inboxes.list()) {
-            sum -= inbox.channel.digest(inbox.received, inbox.hash);
+    /** Writes its part of a checkpoint. */
+    public void write(CellWriter held, ImageWriter out) {
+        out.writeLong(forgottenImbalance);
+        out.writeInt(groups.size());
+        var queues = new QueueImage(blocks, out, held::add);
+        groups.forEach(group -> group.write(queues, out));
+    }
+
+    /** Reads into an empty table. */
+    public void read(ImageReader in) {
+        forgottenImbalance = in.readLong();
+        for (int left = in.readInt(); left > 0; left--) {
+            InboxGroup.read(this, in);
         }
-        return sum;
     }
 
     public CatchUp catchUp() {
@@ -170,8 +176,8 @@ public final class ChannelTable implements Deliveries {
     public BitSet senders() {
         var senders = new BitSet();
         for (Inbox inbox : inboxes.list()) {
-            if (inbox.received > 0 && !inbox.channel.isSorted()) {
-                senders.set(shardOf.applyAsInt(inbox.channel.sender()));
+            if (inbox.received > 0 && !inbox.isSorted()) {
+                senders.set(shardOf.applyAsInt(inbox.channel().sender()));
             }
         }
         senders.clear(shard);
@@ -181,7 +187,7 @@ public final class ChannelTable implements Deliveries {
     /** Doubts what has come from the shards that have started again. */
     public void doubtArrivals(IntPredicate hasRestarted) {
         for (Inbox inbox : inboxes.list()) {
-            Channel channel = inbox.channel;
+            Channel channel = inbox.channel();
             if (inbox.received > 0 && !channel.isSorted() && !isForgottenBySender(channel)) {
                 int senderShard = shardOf.applyAsInt(channel.sender());
                 if (senderShard != shard && hasRestarted.test(senderShard)) {
@@ -204,8 +210,8 @@ public final class ChannelTable implements Deliveries {
         if (inbox == null) {
             var channel = new Channel(sender, receiver, replies);
             inbox = inbox(channel);
-            if (isFromParent(channel) && nursery != null) {
-                nursery.conceive(channel.receiver(), inbox);
+            if (isFromParent(channel)) {
+                requireNonNull(receivers).conceive(channel.receiver(), inbox);
             }
         }
         return inbox;
@@ -226,33 +232,38 @@ public final class ChannelTable implements Deliveries {
         if (inbox == null) {
             return;
         }
-        if (isFromParent(channel) && nursery != null) {
+        if (isFromParent(channel)) {
             // The child may still have requests to serve, so it drops the inbox itself.
-            nursery.release(channel.receiver());
+            requireNonNull(receivers).release(channel.receiver());
         } else {
             drop(inbox);
         }
     }
 
-    /** Drops an inbox whose sender has forgotten it. */
+    /** Drops an inbox whose sender has forgotten it. It may still have marks. */
     public void drop(Inbox inbox) {
-        inboxes.remove(inbox.channel);
-        if (inbox.row >= 0) {
-            rows.remove(inbox.row);
+        Channel channel = inbox.channel();
+        inboxes.remove(channel);
+        inbox.clear();
+        queuedWords -= inbox.received - inbox.consumed;
+        forgottenImbalance -= channel.digest(inbox.received, inbox.hash);
+        inbox.group.remove(inbox);
+        if (inbox.group.isEmpty()) {
+            groups.remove(inbox.group);
+            groupsWithRoom.remove(inbox.group);
+        } else {
+            groupsWithRoom.add(inbox.group);
         }
-        queuedWords -= inbox.countedWords;
-        inbox.countedWords = 0;
-        forgottenImbalance -= inbox.channel.digest(inbox.received, inbox.hash);
     }
 
     /** Tells a halted object's sender that nothing more will be served. No checkpoint has that, so it goes with each credit. */
     void tellOfHalt(Inbox inbox) {
-        if (!inbox.channel.isSorted()) {
+        if (!inbox.isSorted()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
-                sendingEnds().halted(inbox.channel, inbox.received);
+                sendingEnds().halted(inbox.channel(), inbox.received);
             } else {
-                dispatch.halt(senderShard, inbox.channel, inbox.received);
+                dispatch.halt(senderShard, inbox.channel(), inbox.received);
             }
         }
     }
@@ -263,10 +274,10 @@ public final class ChannelTable implements Deliveries {
         double share = (1.0 / (inboxes.size() + 1) + (double) inbox.received / (receivedWords + 1)) / 2;
         long window = Math.clamp((long) (share * queueBudgetWords), LEAST_WINDOW_WORDS, MOST_WINDOW_WORDS);
         long step = Math.max(window / TOP_UPS_PER_WINDOW, LEAST_WINDOW_WORDS / 2);
-        if (!inbox.channel.replies() && !inbox.channel.isSorted()) {
+        if (!inbox.replies && !inbox.isSorted()) {
             int senderShard = shardOf.applyAsInt(inbox.sender());
             if (senderShard == shard) {
-                sendingEnds().credit(inbox.channel, consumed + window);
+                sendingEnds().credit(inbox.channel(), consumed + window);
             } else {
                 // The last step's words took this long, and the sender can do without this credit until it has sent
                 // more.
@@ -275,7 +286,7 @@ public final class ChannelTable implements Deliveries {
                 long slackNs = (long) (stepsLeft * (double) (nowNs - inbox.invitedNs));
                 inbox.invited = consumed + window;
                 inbox.invitedNs = nowNs;
-                dispatch.credit(senderShard, inbox.channel, inbox.invited, slackNs);
+                dispatch.credit(senderShard, inbox.channel(), inbox.invited, slackNs);
             }
         }
         return step;
@@ -283,28 +294,32 @@ public final class ChannelTable implements Deliveries {
 
     /** Invites the sender to replay all that has come, which takes no room, and again gives the credit that it may have lost. */
     void creditReplay(Inbox inbox) {
-        if (!inbox.channel.replies()) {
+        if (!inbox.replies) {
             // The sender's credit must always reach the point at which it is due more.
             inbox.invited = Math.max(Math.max(inbox.invited, inbox.received), inbox.creditAt + LEAST_WINDOW_WORDS / 2);
-            dispatch.credit(shardOf.applyAsInt(inbox.sender()), inbox.channel, inbox.invited, 0);
+            dispatch.credit(shardOf.applyAsInt(inbox.sender()), inbox.channel(), inbox.invited, 0);
         }
     }
 
-    BlockPool buffers() {
-        return buffers;
+    void wake(int slot) {
+        requireNonNull(receivers).wake(slot);
     }
 
     FutureTable futures() {
         return futures;
     }
 
-    /** Returns how many words a merge may sort at once. */
-    int mostSortedWords() {
-        return (int) Math.min(queueBudgetWords, BlockPool.LARGEST_WORDS - Entry.NAME_WORDS);
+    private InboxGroup groupWithRoom() {
+        if (groupsWithRoom.isEmpty()) {
+            var group = new InboxGroup();
+            groups.add(group);
+            groupsWithRoom.add(group);
+        }
+        return groupsWithRoom.getFirst();
     }
 
     private boolean isForgottenBySender(Channel channel) {
-        return isFromParent(channel) && nursery != null && nursery.isReleased(channel.receiver());
+        return isFromParent(channel) && requireNonNull(receivers).isReleased(channel.receiver());
     }
 
     static boolean isFromParent(Channel channel) {

@@ -1,6 +1,7 @@
 package idem.engine.channels;
 
-import idem.engine.wire.WordBuffer;
+import idem.engine.calls.Protocol;
+import idem.engine.calls.Words;
 
 /**
  * The layout of one entry in a stream. A <em>run</em> holds any number of flat requests of one method, and any other entry
@@ -85,24 +86,16 @@ public final class Entry {
         return !isRun(header) ? 0 : carriesFuture(header) ? 4 : 2;
     }
 
-    /**
-     * Copies the entries between two indexes, less those in the first so many {@code positions}. Returns how many of those
-     * lie beyond them.
-     */
-    static long copyAfter(long positions, int[] words, int from, int to, WordBuffer out) {
-        long left = positions;
-        int entry = from;
-        for (; left > 0 && entry < to; entry = end(words, entry)) {
-            int payload = entry + framing(words[entry]);
-            if (end(words, entry) - payload > left) {
-                out.putInt(words[entry]).putInt(words[entry + 1] - (int) left);
-                out.append(words, entry + 2, payload).append(words, payload + (int) left, to);
-                return 0;
-            }
-            left -= end(words, entry) - payload;
-        }
-        out.append(words, entry, to);
-        return left;
+    /** Returns the key of the first request, or of the mark, at {@code at}. A close comes after every key. */
+    static long firstKey(int[] words, int at, Protocol protocol) {
+        int code = code(words[at]);
+        return code == CLOSE
+                ? Long.MAX_VALUE
+                : keyAt(words, payload(words, at), code == MARK || protocol.longKey(code));
+    }
+
+    static long keyAt(int[] words, int request, boolean longKey) {
+        return longKey ? Words.getLong(words, request) : words[request];
     }
 
     /** Says whether the entry at {@code other} is a run of the same method and future as the run at {@code run}. */
@@ -112,26 +105,12 @@ public final class Entry {
                         || (words[run + 2] == others[other + 2] && words[run + 3] == others[other + 3]));
     }
 
-    /** Moves the run at {@code at} up over the header of the next, which it {@link #areOneRun} with, and returns where it starts. */
-    static int fuse(int[] words, int at) {
-        int next = end(words, at);
-        int framing = framing(words[at]);
-        words[at + 1] += end(words, next) - next - framing;
-        System.arraycopy(words, at, words, at + framing, next - at);
-        return at + framing;
-    }
-
     /** Counts the requests in the entry at {@code at}. */
     static int requests(int[] words, int at) {
-        return requestsIn(words[at], end(words, at) - at);
-    }
-
-    /** Counts the requests in an entry of so many words in all. */
-    static int requestsIn(int header, int length) {
-        if (isRun(header)) {
-            return (length - framing(header)) / stride(header);
+        if (isRun(words[at])) {
+            return (end(words, at) - payload(words, at)) / stride(words[at]);
         }
-        return code(header) < REPLY ? 1 : 0;
+        return code(words[at]) < REPLY ? 1 : 0;
     }
 
     /** Counts the positions that the entries between two indexes take. */

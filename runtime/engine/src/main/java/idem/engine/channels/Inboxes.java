@@ -70,9 +70,9 @@ final class Inboxes {
     }
 
     private void place(Inbox inbox) {
-        int slot = slotOf(inbox.channel);
+        int slot = slotOf(inbox.sender, inbox.receiver, inbox.replies);
         slots[slot] = inbox;
-        hashes[slot] = inbox.channel.hashCode();
+        hashes[slot] = Channel.hashOf(inbox.sender, inbox.receiver, inbox.replies);
     }
 
     private int slotOf(Channel channel) {

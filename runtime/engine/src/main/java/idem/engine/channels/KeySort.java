@@ -70,7 +70,7 @@ final class KeySort {
     }
 
     private long keyAt(int row) {
-        return Inbox.keyAt(rows.words, row, rows.longKey) - rows.least;
+        return Entry.keyAt(rows.words, row, rows.longKey) - rows.least;
     }
 
     private void count() {

@@ -22,8 +22,8 @@ import java.util.Arrays;
 final class MergeTree {
     private static final long ABSENT = Long.MAX_VALUE;
 
-    private final Inbox[] inboxes;
-    private final Protocol protocol;
+    final Inbox[] inboxes;
+    final Protocol protocol;
     private final int rankBits;
     private final long tooFar;
 
@@ -84,12 +84,17 @@ final class MergeTree {
         var _ = replay(rank, entrant(rank));
     }
 
-    /** Looks at every sender again, which costs less than readmitting many. */
-    void readmitAll() {
-        for (int node = nodes.length - 1; node > 0; node--) {
-            nodes[node] = node >= inboxes.length
-                    ? entrant(node - inboxes.length)
-                    : Math.min(nodes[2 * node], nodes[2 * node + 1]);
+    /** Looks at a sender again, and returns where it stands. It plays no match, so {@link #replayAll} must follow. */
+    long refresh(int rank) {
+        long entrant = entrant(rank);
+        nodes[inboxes.length + rank] = entrant;
+        return entrant;
+    }
+
+    /** Plays every match again, which costs less than readmitting many senders. */
+    void replayAll() {
+        for (int node = inboxes.length - 1; node > 0; node--) {
+            nodes[node] = Math.min(nodes[2 * node], nodes[2 * node + 1]);
         }
     }
 
@@ -107,7 +112,7 @@ final class MergeTree {
     }
 
     /** Takes any marks from the front of a sender's queue, and returns where it then stands. */
-    long entrant(int rank) {
+    private long entrant(int rank) {
         Inbox inbox = inboxes[rank];
         long key = inbox.nextKey(protocol);
         return inbox.closed ? ABSENT : entrant(key, rank);
@@ -133,6 +138,9 @@ final class MergeTree {
             long key = inbox.nextKey(protocol);
             base = inbox.closed ? base : Math.min(base, key);
         }
-        readmitAll();
+        for (int rank = 0; rank < inboxes.length; rank++) {
+            var _ = refresh(rank);
+        }
+        replayAll();
     }
 }

@@ -31,7 +31,7 @@ public abstract class OpenRun extends Run {
         method = Entry.code(words[entry]);
         step = Entry.stride(words[entry]);
         sender = from.sender();
-        sorted = from.channel.isSorted();
+        sorted = from.isSorted();
         rows = sorted ? from.rows() : words;
         first = Entry.payload(words, entry);
         future = from.futureOfRun();

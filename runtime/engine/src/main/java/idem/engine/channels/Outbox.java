@@ -58,8 +58,9 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Whether the checkpoint being taken has found a reference that writes here. */
     boolean referenced;
 
-    /** The row of the receiving end, if that is in this shard and has had words; otherwise -1. */
-    int localRow = -1;
+    /** The receiving end, if that is in this shard and has had words. */
+    @Nullable
+    Inbox localInbox;
 
     /** Whether {@link SendTable} has it among those that the turn has written, and {@link BatchAssembler} among those to log. */
     boolean isInTurn;

@@ -12,6 +12,11 @@ final class QueueDelay {
     private long sinceNs;
 
     QueueDelay(long consumed, long nowNs) {
+        restart(consumed, nowNs);
+    }
+
+    /** Forgets the rate, since the queue has been empty. */
+    void restart(long consumed, long nowNs) {
         sincePosition = consumed;
         sinceNs = nowNs;
     }

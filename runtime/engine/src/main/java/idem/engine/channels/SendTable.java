@@ -318,11 +318,11 @@ public final class SendTable extends CursorPages implements Senders {
         if (first == 0) {
             return;
         }
-        if (outbox.localRow < 0) {
-            outbox.localRow = deliveries.rowOf(outbox.channel);
+        if (outbox.localInbox == null) {
+            outbox.localInbox = deliveries.receiving(outbox.channel);
         }
         long positions = outbox.written() - outbox.position;
         outbox.position += positions;
-        deliveries.append(outbox.localRow, first, last, positions);
+        outbox.localInbox.takeBlocks(first, last, positions);
     }
 }

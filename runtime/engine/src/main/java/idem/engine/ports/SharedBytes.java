@@ -43,11 +43,6 @@ public final class SharedBytes {
         return length;
     }
 
-    /** Shares some of these bytes again, to be released by themselves. {@code from} is an index in the array. */
-    public SharedBytes part(int from, int count) {
-        return new SharedBytes(array, from, count, readers);
-    }
-
     public void release() {
         if (readers != null) {
             readers.decrementAndGet();

@@ -11,7 +11,6 @@ import idem.engine.channels.Inbox;
 import idem.engine.channels.Merge;
 import idem.engine.channels.SendTable;
 import idem.engine.channels.Slots;
-import idem.engine.channels.Turns;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.PartImages;
@@ -33,7 +32,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one shard, and the queue of those that may be able to move. */
-public final class Population implements ChannelTable.Nursery, Turns {
+public final class Population implements ChannelTable.Receivers {
     private static final int OBJECTS_ASKED_FOR_PHASE = 4;
 
     private final LoadedProgram program;

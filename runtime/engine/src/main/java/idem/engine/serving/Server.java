@@ -11,6 +11,7 @@ import idem.engine.calls.WordList;
 import idem.engine.calls.Words;
 import idem.engine.channels.Channel;
 import idem.engine.channels.ChannelTable;
+import idem.engine.channels.EntryReader;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
@@ -210,7 +211,7 @@ public final class Server {
 
     private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {
         if (inbox != null && inbox.isEmpty()) {
-            inbox.whenWritten(waiter);
+            inbox.whenWritten(waiter.slot);
             return false;
         }
         return inbox != null;
@@ -231,22 +232,23 @@ public final class Server {
 
     private void serveEntry(ActiveObject object, Inbox inbox) {
         Protocol protocol = requireNonNull(object.protocol);
-        int method = inbox.open();
-        int argumentsEnd = inbox.entryEnd();
+        EntryReader entry = inbox.open();
+        int method = entry.code();
+        int argumentsEnd = entry.end();
         long future = -1;
         if (protocol.returnsFuture(method)) {
             argumentsEnd -= 2;
-            future = Words.getLong(inbox.array(), argumentsEnd);
+            future = Words.getLong(entry.array(), argumentsEnd);
         }
-        object.beginRequest(inbox.sender(), method, inbox.array(), inbox.cursor(), argumentsEnd);
+        object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
         Object result = null;
         Throwable failure = null;
         try {
-            result = protocol.dispatch(requireNonNull(object.state), method, inbox);
+            result = protocol.dispatch(requireNonNull(object.state), method, entry);
         } catch (Throwable thrown) {
             failure = thrown;
         }
-        inbox.finish();
+        entry.finish();
         if (future >= 0 || failure != null || strand.suspending()) {
             conclude(object, object.served, method, inbox.sender(), future, result, failure);
         }
@@ -402,15 +404,15 @@ public final class Server {
     @SuppressWarnings("unchecked") // The compiler matched the argument to the constructor at the call of spawn.
     private void bear(ActiveObject child) {
         Inbox inbox = child.inboxes[0];
-        var _ = inbox.open();
-        population.giveType(child, inbox.getString());
-        Object constructor = RawFields.allocate(population.program().classNamed(inbox.getString()));
-        child.name = inbox.getString();
-        child.history = Fold.words(Fold.of(0, BIRTH), inbox.array(), inbox.cursor(), inbox.entryEnd());
+        EntryReader entry = inbox.open();
+        population.giveType(child, entry.getString());
+        Object constructor = RawFields.allocate(population.program().classNamed(entry.getString()));
+        child.name = entry.getString();
+        child.history = Fold.words(Fold.of(0, BIRTH), entry.array(), entry.cursor(), entry.end());
         Throwable failure = null;
         strand.pin();
         try {
-            Object argument = population.program().values().read(inbox);
+            Object argument = population.program().values().read(entry);
             Object state = ((Function<@Nullable Object, ?>) constructor).apply(argument);
             child.state = requireNonNull(requireNonNull(child.protocol).type().cast(state), "");
         } catch (Throwable thrown) {
@@ -418,7 +420,7 @@ public final class Server {
         } finally {
             strand.unpin();
         }
-        inbox.finish();
+        entry.finish();
         steps++;
         if (failure != null) {
             halt(child, betweenRequests(child, "constructor"), failure);

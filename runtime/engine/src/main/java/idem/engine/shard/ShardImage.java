@@ -2,7 +2,6 @@ package idem.engine.shard;
 
 import static java.util.function.Predicate.not;
 
-import idem.engine.channels.ChannelTableImage;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.DeferredValues;
@@ -61,7 +60,7 @@ final class ShardImage {
         @Override
         public void write(Draft draft) {
             parts.sends.write(draft.out);
-            ChannelTableImage.write(parts.post, draft.held, draft.out);
+            parts.post.write(draft.held, draft.out);
             PopulationImage.write(parts.population, parts.services, draft.held, draft.out);
             TaskImage.write(parts.tasks, draft.held.producers(), draft.out);
         }
@@ -69,7 +68,7 @@ final class ShardImage {
         @Override
         public void read(ImageReader in, List<byte[]> deferred) {
             parts.sends.read(parts.links, in);
-            ChannelTableImage.read(parts.post, in);
+            parts.post.read(in);
             PopulationImage.read(parts.population, parts.services, in);
             TaskImage.read(parts.tasks, parts.world.program(), in);
         }

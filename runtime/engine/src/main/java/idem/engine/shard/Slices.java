@@ -77,7 +77,6 @@ final class Slices {
     void enter() {
         enteredNs = parts.nowNs();
         parts.tracer.begin(WaitKind.MESSAGES, enteredNs);
-        parts.post.enterThread();
     }
 
     long run(Work work) {

@@ -98,6 +98,11 @@ public final class ImageWriter {
         out.expectHeap((long) HEAP_BYTES_PER_LASTING_BYTE * bytes.bytes().length);
     }
 
+    /** Notes memory that a reader will need, and that the bytes written don't show. */
+    public void expectHeap(long bytes) {
+        out.expectHeap(bytes);
+    }
+
     /** Writes the class of an object, and its length if it is an array. */
     public void writeBlank(Object object) {
         writeSymbol(ClassNames.nameOf(object.getClass()));
