@@ -41,7 +41,7 @@ class PlantedBugsTest {
 
     @Test
     void aSwappedPairOfRequests() throws Exception {
-        Patch swap = Patch.call(INBOX, "take", "unpack", "unpackSwapped");
+        Patch swap = Patch.call(INBOX, "takeWhole", "unpack", "unpackSwapped");
         assertCaught("firehose", "P3", "in another order", swap);
         assertCaught("firehose", "P1", "is not the reference's", swap);
     }

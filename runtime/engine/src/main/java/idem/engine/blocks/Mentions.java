@@ -85,6 +85,7 @@ final class Mentions {
                 if (hasName(future, caller, number)) {
                     return future;
                 }
+                several.inOrder.set(several.passed, null);
             }
         }
         throw new InternalError("a block names future " + number + " of object " + caller + ", but does not keep it");

@@ -45,7 +45,7 @@ public final class BatchReceiver {
         return segments;
     }
 
-    /** Takes a batch as {@link BatchWriter} lays it out. Nothing refers to its bytes afterwards. */
+    /** Takes a batch as {@link BatchWriter} lays it out. Queues take their own share of whatever they will read later. */
     public void apply(int fromNode, byte[] header, SharedBytes batch, long arrivedNs, long nowNs) {
         int fromShard = Header.fromShard(header);
         var in = new ByteSource(batch.array()).seek(batch.start());
@@ -63,7 +63,7 @@ public final class BatchReceiver {
         while (in.position() < segmentsEnd) {
             Inbox inbox = channelTable.receiving(in.signed(), in.signed(), in.unsigned() != 0);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            segment(inbox, in, cells);
+            segment(inbox, in, batch, cells);
         }
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);
@@ -103,7 +103,7 @@ public final class BatchReceiver {
         return cells;
     }
 
-    private void segment(Inbox inbox, ByteSource in, Cell[] cells) {
+    private void segment(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
         long start = in.unsigned();
         int positions = (int) in.unsigned();
         long startHash = in.getLong();
@@ -111,7 +111,7 @@ public final class BatchReceiver {
         for (long left = in.unsigned(); left > 0; left--) {
             mentioned.add(cells[in.below(cells.length)]);
         }
-        if (inbox.take(start, startHash, endHash, positions, in, mentioned)) {
+        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
             segments++;
         }
         mentioned.clear();

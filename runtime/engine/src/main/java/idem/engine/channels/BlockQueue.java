@@ -6,28 +6,28 @@ import idem.engine.blocks.Blocks;
  * Where an {@link Inbox} keeps its entries: a chain of {@link Blocks}, none of them empty. It holds only numbers, so a queue
  * that fills and drains gives the garbage collector nothing to do.
  *
- * <p>A checkpoint leaves a long queue as {@link SealedBlocks}, each of which is unpacked only when the reader gets to it.
+ * <p>A long queue may have {@link PackedBlocks}, each of which is unpacked only when the reader gets to it.
  */
 class BlockQueue {
     /** Entries that trickle into a queue get ever larger blocks, up to this size, so that headers take little of its memory. */
     private static final int MOST_SPARE_WORDS = 256 - Blocks.ENTRIES;
 
     final Blocks blocks;
-    final SealedBlocks sealed;
+    final PackedBlocks packed;
 
     /** Both are 0 if the queue is empty. */
     long head;
 
     long tail;
 
-    /** Where the head's unread entries start and end in its array. They are equal until a sealed head is loaded. */
+    /** Where the head's unread entries start and end in its array. They are equal until a packed head is loaded. */
     int at;
 
     int end;
 
-    BlockQueue(Blocks blocks, SealedBlocks sealed) {
+    BlockQueue(Blocks blocks, PackedBlocks packed) {
         this.blocks = blocks;
-        this.sealed = sealed;
+        this.packed = packed;
     }
 
     public final boolean isEmpty() {
@@ -48,8 +48,8 @@ class BlockQueue {
     public final long countRequests() {
         long count = 0;
         for (long block = head; block != 0; block = blocks.next(block)) {
-            count += sealed.isPacked(block)
-                    ? sealed.partOf(block).requests()
+            count += packed.isPacked(block)
+                    ? packed.countRequests(block)
                     : Entry.requestsBetween(blocks.array(block), firstUnread(block), endOf(block));
         }
         return count;
@@ -66,7 +66,7 @@ class BlockQueue {
     /** Returns the block after one of this queue's, ready to be read, or 0. */
     final long loadAfter(long block) {
         long next = block == tail ? 0 : blocks.next(block);
-        return next != 0 && sealed.isPacked(next) ? unpack(block, next) : next;
+        return next != 0 && packed.isPacked(next) ? unpack(block, next) : next;
     }
 
     /** Removes the words before an index of the head's array. */
@@ -80,7 +80,7 @@ class BlockQueue {
     final void clear() {
         while (head != 0) {
             long next = blocks.next(head);
-            sealed.free(head);
+            packed.free(head);
             head = next;
         }
         setHead(0);
@@ -99,7 +99,7 @@ class BlockQueue {
     /** Adds so many words, for the caller to fill with whole entries, and returns where they start in the tail's array. */
     final int extend(int words) {
         int used = tail == 0 ? 0 : blocks.used(tail);
-        if (tail == 0 || blocks.capacity(tail) - used < words || sealed.isSealed(tail)) {
+        if (tail == 0 || blocks.capacity(tail) - used < words || packed.sourceOf(tail) != null) {
             long block = blocks.allocate(Math.max(words, (int) Math.min(2L * used, MOST_SPARE_WORDS)));
             blocks.setUsed(block, words);
             link(block, block);
@@ -128,15 +128,16 @@ class BlockQueue {
         return Blocks.first(block) + blocks.used(block);
     }
 
-    private long unpack(long before, long block) {
-        long unpacked = sealed.unpack(block);
+    /** Unpacks a block that follows {@code before}, or is the head if that is 0, and returns its new address. */
+    final long unpack(long before, long block) {
+        long unpacked = packed.unpack(block);
         splice(before, unpacked);
         return unpacked;
     }
 
     private void dropHead() {
         long next = head == tail ? 0 : blocks.next(head);
-        sealed.free(head);
+        packed.free(head);
         setHead(next);
     }
 

@@ -34,7 +34,7 @@ public final class ChannelTable implements Deliveries {
     private final LongSupplier nanoClock;
 
     final Blocks blocks;
-    final SealedBlocks sealedBlocks;
+    final PackedBlocks packedBlocks;
     final EntryReader entryReader = new EntryReader();
     final MergeRound mergeRound;
     private final Inboxes inboxes = new Inboxes();
@@ -85,7 +85,7 @@ public final class ChannelTable implements Deliveries {
         this.dispatch = dispatch;
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
         catchUp = new CatchUp(dispatch);
-        sealedBlocks = new SealedBlocks(blocks);
+        packedBlocks = new PackedBlocks(blocks);
         mergeRound = new MergeRound(blocks, queueBudgetWords);
     }
 

@@ -107,10 +107,15 @@ public final class Entry {
 
     /** Counts the requests in the entry at {@code at}. */
     static int requests(int[] words, int at) {
-        if (isRun(words[at])) {
-            return (end(words, at) - payload(words, at)) / stride(words[at]);
+        return requestsIn(words[at], end(words, at) - at);
+    }
+
+    /** Counts the requests in an entry of so many words in all. */
+    static int requestsIn(int header, int length) {
+        if (isRun(header)) {
+            return (length - framing(header)) / stride(header);
         }
-        return code(words[at]) < REPLY ? 1 : 0;
+        return code(header) < REPLY ? 1 : 0;
     }
 
     /** Counts the positions that the entries between two indexes take. */

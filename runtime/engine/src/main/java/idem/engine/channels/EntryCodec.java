@@ -68,6 +68,36 @@ public final class EntryCodec {
         }
     }
 
+    /** Counts the requests in so many packed words, without unpacking them. Every kind of entry starts among plain words. */
+    static long countRequests(ByteSource in, int count) {
+        long requests = 0;
+        int header = 0;
+        for (int at = 0, entry = 0; at < count; ) {
+            int plainEnd = at + in.below(count - at + 1);
+            int start = in.position();
+            while (entry < plainEnd) {
+                header = in.seek(start + Integer.BYTES * (entry - at)).getInt();
+                int length = Entry.hasLengthWord(header) ? 2 + in.getInt() : 1 + (header >>> 16);
+                requests += Entry.requestsIn(header, length);
+                entry += length;
+            }
+            int rows = in.seek(start + Integer.BYTES * (plainEnd - at)).below(count - plainEnd + 1);
+            int stride = rows == 0 ? 0 : in.below(MOST_STRIDE + 1);
+            for (int row = 0; row < rows; row += BLOCK_ROWS) {
+                for (int column = 0; column < stride; column++) {
+                    in.skipColumn(Math.min(BLOCK_ROWS, rows - row));
+                }
+            }
+            at = plainEnd + rows * stride;
+            if (entry < at) {
+                // The table is not the rest of a run, so each row is an entry like the last.
+                requests += (long) rows * Entry.requestsIn(header, stride);
+                entry = at;
+            }
+        }
+        return requests;
+    }
+
     private static void putPlain(int[] words, int from, int to, ByteWriter out) {
         out.putUnsigned(to - from);
         out.putWords(words, from, to);

@@ -6,6 +6,7 @@ import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.ports.SharedBytes;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.ByteSource;
@@ -23,6 +24,9 @@ public final class Inbox extends BlockQueue {
 
     /** A shorter block is copied when it has to queue, since its header would take much of its memory. */
     private static final int LEAST_LINKED_POSITIONS = 32;
+
+    /** Leaving a shorter segment in its sender's log would cost more than copying it does. */
+    private static final int LEAST_LOGGED_WORDS = 64;
 
     private static final int NOBODY = -1;
 
@@ -78,7 +82,7 @@ public final class Inbox extends BlockQueue {
     private boolean delayHolds;
 
     Inbox(ChannelTable table, InboxGroup group, Channel channel) {
-        super(table.blocks, table.sealedBlocks);
+        super(table.blocks, table.packedBlocks);
         this.table = table;
         this.group = group;
         sender = channel.sender();
@@ -251,7 +255,7 @@ public final class Inbox extends BlockQueue {
     }
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
-    boolean take(long start, long startHash, long endHash, int positions, ByteSource in, List<Cell> mentioned) {
+    boolean take(long start, long startHash, long endHash, int positions, ByteSource in, SharedBytes batch, List<Cell> mentioned) {
         int length = (int) in.unsigned();
         int packedBytes = in.getInt();
         long overlap = received - start;
@@ -265,12 +269,11 @@ public final class Inbox extends BlockQueue {
         if (overlap < 0) {
             throw new DivergenceException(channel(), "some of its messages are missing");
         }
-        if (overlap == 0) {
-            requireHash(startHash);
-            int first = extend(length);
-            EntryCodec.unpack(in, blocks.array(tail), first, first + length);
-        } else {
+        if (overlap > 0) {
             takeAfterRepeats(start, startHash, length, in);
+        } else {
+            requireHash(startHash);
+            takeWhole(length, packedBytes, in, batch);
         }
         hash = endHash;
         if (overlap < positions) {
@@ -312,6 +315,17 @@ public final class Inbox extends BlockQueue {
     void requireNoneLost() {
         if (isEmpty() && consumed != received) {
             throw new InternalError((received - consumed) + " words of " + channel() + " came, and were never served");
+        }
+    }
+
+    private void takeWhole(int length, int packedBytes, ByteSource in, SharedBytes batch) {
+        if (received - consumed >= ChannelTable.LEAST_WINDOW_WORDS && length >= LEAST_LOGGED_WORDS && batch.hasOwner()) {
+            long block = packed.add(new PackedBlocks.Logged(length, batch.part(in.position(), packedBytes)));
+            link(block, block);
+            in.seek(in.position() + packedBytes);
+        } else {
+            int first = extend(length);
+            EntryCodec.unpack(in, blocks.array(tail), first, first + length);
         }
     }
 

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.channels.PackedBlocks.Saved;
 import idem.engine.blocks.Blocks;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
@@ -14,11 +15,11 @@ import java.util.function.Function;
 
 /**
  * Writes queues to one checkpoint. It packs the blocks that no earlier one has sealed, and replaces them by
- * {@link SealedBlocks} if they are long enough.
+ * {@link PackedBlocks} if they are long enough.
  *
  * <pre>
  * queue   = (stretch, futures)* | END
- * stretch = SEALED, words, positions, requests, sealed bytes, positions that have been served | PLAIN, words, bytes
+ * stretch = SEALED, words, positions, sealed bytes, positions that have been served | PLAIN, words, bytes
  * futures = (true, caller, number)* | false
  * </pre>
  */
@@ -48,7 +49,7 @@ final class QueueImage {
 
     void write(BlockQueue queue) {
         for (long before = 0, block = queue.head; block != 0; block = blocks.next(before)) {
-            before = queue.sealed.isSealed(block) ? writeSealed(queue, block) : writeStretch(queue, before, block);
+before = queue.packed.sourceOf(block) instanceof Saved saved ? writeSealed(queue, block, saved) : writeStretch(queue, before, queue.packed.isPacked(block) ? queue.unpack(before, block) : block);
         }
         out.writeInt(END);
     }
@@ -70,8 +71,7 @@ final class QueueImage {
     }
 
     private static void readSealed(BlockQueue queue, ImageReader in) {
-        long block =
-                queue.sealed.add(new SealedBlocks.Part(in.readInt(), in.readInt(), in.readLong(), in.readSealed()));
+long block = queue.packed.add(new Saved(in.readInt(), in.readInt(), in.readSealed()));
         queue.link(block, block);
         int served = in.readInt();
         if (served > 0 && queue.load()) {
@@ -79,15 +79,13 @@ final class QueueImage {
         }
     }
 
-    private long writeSealed(BlockQueue queue, long block) {
-        SealedBlocks.Part part = queue.sealed.partOf(block);
-        boolean begun = block == queue.head && !queue.sealed.isPacked(block);
+    private long writeSealed(BlockQueue queue, long block, Saved saved) {
+        boolean begun = block == queue.head && !queue.packed.isPacked(block);
         out.writeInt(SEALED);
-        out.writeInt(part.words());
-        out.writeInt(part.positions());
-        out.writeLong(part.requests());
-        out.writeSealed(part.packed());
-        out.writeInt(begun ? part.positions() - Entry.positionsBetween(queue.array(), queue.at, queue.end) : 0);
+        out.writeInt(saved.words());
+        out.writeInt(saved.positions());
+        out.writeSealed(saved.bytes());
+        out.writeInt(begun ? saved.positions() - Entry.positionsBetween(queue.array(), queue.at, queue.end) : 0);
         writeFutures(block, blocks.next(block));
         return block;
     }
@@ -107,11 +105,8 @@ final class QueueImage {
             writeFutures(first, after);
             return last;
         }
-        long whole = queue.sealed.add(new SealedBlocks.Part(
-                count,
-                Entry.positionsBetween(words, 0, count),
-                Entry.requestsBetween(words, 0, count),
-                new Sealed(packed.toArray())));
+var saved = new Saved(count, Entry.positionsBetween(words, 0, count), new Sealed(packed.toArray()));
+long whole = queue.packed.add(saved);
         for (long block = first, next; block != after; block = next) {
             for (int i = 0; i < blocks.mentionCount(block); i++) {
                 blocks.mention(whole, blocks.mentioned(block, i));
@@ -121,19 +116,27 @@ final class QueueImage {
         }
         blocks.setNext(whole, after);
         queue.splice(before, whole);
-        return writeSealed(queue, whole);
+        return writeSealed(queue, whole, saved);
     }
 
     /** Copies the entries of one stretch, and returns its last block. */
     private long gather(BlockQueue queue, long first) {
         gathered.clear();
-        for (long block = first, next; ; block = next) {
+        for (long block = first; ; block = queue.loadAfter(block)) {
             gathered.append(blocks.array(block), queue.firstUnread(block), queue.endOf(block));
-            next = blocks.next(block);
-            if (next == 0 || queue.sealed.isSealed(next) || blocks.used(next) > MOST_SEALED_WORDS - gathered.size()) {
+            if (block == queue.tail || !mayGather(queue, blocks.next(block))) {
                 return block;
             }
         }
+    }
+
+    private boolean mayGather(BlockQueue queue, long block) {
+        int roomWords = MOST_SEALED_WORDS - gathered.size();
+        return switch (queue.packed.sourceOf(block)) {
+            case null -> blocks.used(block) <= roomWords;
+            case PackedBlocks.Logged logged -> logged.words() <= roomWords;
+            case Saved _ -> false;
+        };
     }
 
     private void writeFutures(long first, long after) {

@@ -43,6 +43,16 @@ public final class SharedBytes {
         return length;
     }
 
+    /** Says whether the array has an owner, who keeps it whether or not it is shared. */
+    public boolean hasOwner() {
+        return readers != null;
+    }
+
+    /** Shares some of these bytes again, to be released by themselves. {@code from} is an index in the array. */
+    public SharedBytes part(int from, int count) {
+        return new SharedBytes(array, from, count, readers);
+    }
+
     public void release() {
         if (readers != null) {
             readers.decrementAndGet();

@@ -60,6 +60,11 @@ public final class ByteSource {
         }
     }
 
+    /** Moves past what {@link #getColumn} would read. */
+    public void skipColumn(int rows) {
+        var _ = take(below(Integer.BYTES + 1) * rows);
+    }
+
     public long unsigned() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {

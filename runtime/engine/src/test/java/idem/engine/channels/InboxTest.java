@@ -80,6 +80,26 @@ class InboxTest {
     }
 
     @Test
+    void aDeepQueueStaysInItsSendersLogUntilItIsServedOrCheckpointed() {
+        List<Item> sent = noise(100_000, 1);
+        for (int from = 0; from < sent.size(); from += 1000) {
+            shard.send(0, sent, from, from + 1000);
+        }
+        assertThat(shard.blocks.heldBytes()).isLessThan(shard.table.queuedBytes() / 10);
+        assertThat(shard.inbox(0).countRequests()).isEqualTo(sent.size());
+
+        List<Item> served = new ArrayList<>();
+        while (served.size() < sent.size()) {
+            served.addAll(ReceivingShard.serve(shard.inbox(0), 100));
+            if (served.size() == 30_100) {
+                var _ = shard.checkpoint(ImageChain.EMPTY);
+                assertThat(shard.logReaders).hasValue(0);
+            }
+        }
+        assertThat(served).isEqualTo(sent);
+    }
+
+    @Test
     void requestsThatTrickleIntoAQueueShareBlocks() {
         int requests = 100_000;
         for (Item request : noise(requests, 1)) {

@@ -1,5 +1,7 @@
 package idem.engine.channels;
 
+import idem.engine.ports.SharedBytes;
+import java.util.concurrent.atomic.AtomicInteger;
 import idem.api.Merged;
 import idem.engine.blocks.Blocks;
 import idem.engine.calls.CursorPages;
@@ -46,6 +48,7 @@ final class ReceivingShard {
     private static final int STRIDE = 2;
 
     final Blocks blocks = new Blocks();
+    final AtomicInteger logReaders = new AtomicInteger();
     final ChannelTable table;
     private final long queueBytes;
 
@@ -87,7 +90,7 @@ final class ReceivingShard {
         inbox(sender).takeBlocks(block, block, positionsOf(words));
     }
 
-    /** Sends a part of a stream as a segment, as a sender in another shard does. */
+    /** Sends a part of a stream as a segment, as a sender in another shard of this node does. */
     void send(int sender, List<Item> stream, int from, int to) {
         int[] before = entriesOf(stream.subList(0, from));
         int[] words = entriesOf(stream.subList(from, to));
@@ -100,9 +103,9 @@ final class ReceivingShard {
         out.putUnsigned(words.length);
         out.putInt(packed.size());
         out.append(packed.toArray(), 0, packed.size());
-        var in = new ByteSource(out.toArray());
-        var _ = inbox(sender)
-                .take(start, startHash, endHash, positionsOf(words), in, futuresOf(stream.subList(from, to)));
+var batch = new SharedBytes(out.toArray(), 0, out.size(), logReaders);
+        var _ = inbox(sender).take(start, startHash, endHash, positionsOf(words), new ByteSource(batch.array()), batch, futuresOf(stream.subList(from, to)));
+        batch.release();
     }
 
     /** Serves the first request of an inbox, or at most so many of its first run. */
