@@ -25,8 +25,8 @@ public final class Inbox extends BlockQueue {
     /** A shorter block is copied when it has to queue, since its header would take much of its memory. */
     private static final int LEAST_LINKED_POSITIONS = 32;
 
-    /** Leaving a shorter segment in its sender's log would cost more than copying it does. */
-    private static final int LEAST_LOGGED_WORDS = 64;
+    /** Keeping a shorter segment packed would cost more than unpacking it does. */
+    private static final int LEAST_PACKED_WORDS = 64;
 
     private static final int NOBODY = -1;
 
@@ -318,9 +318,11 @@ public final class Inbox extends BlockQueue {
         }
     }
 
+    /** A deep queue keeps a segment as it came, if that saves memory. Any other is unpacked while it is in the cache. */
     private void takeWhole(int length, int packedBytes, ByteSource in, SharedBytes batch) {
-        if (received - consumed >= ChannelTable.LEAST_WINDOW_WORDS && length >= LEAST_LOGGED_WORDS && batch.hasOwner()) {
-            long block = packed.add(new PackedBlocks.Logged(length, batch.part(in.position(), packedBytes)));
+        boolean waitsLong = received - consumed >= ChannelTable.LEAST_WINDOW_WORDS && length >= LEAST_PACKED_WORDS;
+        if (waitsLong && (batch.hasOwner() || packedBytes / Integer.BYTES < length / 2)) {
+            long block = packed.add(new PackedBlocks.Segment(length, batch.part(in.position(), packedBytes)));
             link(block, block);
             in.seek(in.position() + packedBytes);
         } else {

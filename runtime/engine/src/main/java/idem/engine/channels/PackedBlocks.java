@@ -9,8 +9,8 @@ import idem.engine.wire.ByteSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocks of a shard's queues whose entries are in memory already, as bytes that {@link EntryCodec} wrote. Such a block has
- * no words until it is unpacked, only its futures, so a long queue is not in memory twice. Its {@link Blocks#FORM} numbers
+ * The blocks of a shard's queues whose entries are still bytes that {@link EntryCodec} wrote. Such a block has
+ * no words until it is unpacked, only its futures, so a long queue takes less memory, and takes it only once. Its {@link Blocks#FORM} numbers
  * its source, from 1.
  */
 final class PackedBlocks {
@@ -32,8 +32,8 @@ final class PackedBlocks {
         }
     }
 
-    /** A segment in the log of a sender on this node, who must keep it in any case until a checkpoint here has it. */
-    record Logged(int words, SharedBytes bytes) implements Source {
+    /** A segment as it came. One from this node lies in its sender's log, which keeps it until a checkpoint here has it. */
+    record Segment(int words, SharedBytes bytes) implements Source {
         @Override
         public ByteSource open() {
             return new ByteSource(bytes.array()).seek(bytes.start());
@@ -73,7 +73,7 @@ final class PackedBlocks {
         long block = blocks.grow(packed, 0, source.words());
         EntryCodec.unpack(in, blocks.array(block), Blocks.first(block), Blocks.first(block) + source.words());
         blocks.setUsed(block, source.words());
-        if (source instanceof Logged) {
+        if (source instanceof Segment) {
             dropSource(block);
         }
         return block;
@@ -88,8 +88,8 @@ final class PackedBlocks {
     }
 
     private void dropSource(long block) {
-        if (sourceOf(block) instanceof Logged logged) {
-            logged.bytes.release();
+        if (sourceOf(block) instanceof Segment segment) {
+            segment.bytes.release();
         }
         sources.remove(formOf(block) - 1);
         setForm(block, 0);

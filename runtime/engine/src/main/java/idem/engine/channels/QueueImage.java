@@ -134,7 +134,7 @@ long whole = queue.packed.add(saved);
         int roomWords = MOST_SEALED_WORDS - gathered.size();
         return switch (queue.packed.sourceOf(block)) {
             case null -> blocks.used(block) <= roomWords;
-            case PackedBlocks.Logged logged -> logged.words() <= roomWords;
+            case PackedBlocks.Segment segment -> segment.words() <= roomWords;
             case Saved _ -> false;
         };
     }

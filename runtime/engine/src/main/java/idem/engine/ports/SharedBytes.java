@@ -48,9 +48,12 @@ public final class SharedBytes {
         return readers != null;
     }
 
-    /** Shares some of these bytes again, to be released by themselves. {@code from} is an index in the array. */
+    /**
+     * Shares some of these bytes again, to be released by themselves. {@code from} is an index in the array. If that has no
+     * owner they are copied, so that they don't keep the rest alive.
+     */
     public SharedBytes part(int from, int count) {
-        return new SharedBytes(array, from, count, readers);
+        return hasOwner() ? new SharedBytes(array, from, count, readers) : of(Arrays.copyOfRange(array, from, from + count), 0);
     }
 
     public void release() {
