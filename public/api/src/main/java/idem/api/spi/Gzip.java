@@ -1,0 +1,145 @@
+package idem.api.spi;
+
+import idem.api.InvalidInputException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
+
+// A file is one or more members (RFC 1952), each with its numbers in little-endian order:
+//
+//   1f 8b 08 | flags | 6 bytes | extra? | name? | comment? | header's CRC-16? | deflated data | CRC-32 | length
+/** Unpacks every byte of a gzip file. The JDK's stream takes a member whose header it can't read for the file's end. */
+public final class Gzip {
+    /** The first three bytes: the format's mark, and the number of the deflate method. */
+    public static final int MAGIC = 0x088b1f;
+
+    private static final int HAS_HEADER_CRC = 2;
+    private static final int HAS_EXTRA = 4;
+    private static final int HAS_NAME = 8;
+    private static final int HAS_COMMENT = 16;
+    private static final int RESERVED = 0xe0;
+    private static final int TIME_AND_SYSTEM_BYTES = 6;
+
+    /** Gives the zipped bytes, and never fewer than were asked for. */
+    @FunctionalInterface
+    public interface Source {
+        /** Copies {@code length} bytes, from {@code position} on. */
+        void read(long position, byte[] into, int offset, int length);
+    }
+
+    /** Takes the unpacked bytes, in order. */
+    @FunctionalInterface
+    public interface Sink {
+        /** Takes the next bytes, from an array that will be used again. */
+        void write(byte[] bytes, int offset, int length);
+    }
+
+    private final long zippedBytes;
+    private final Source zipped;
+    private final ByteBuffer window = ByteBuffer.allocate(1 << 16).limit(0);
+    private final CRC32 checksum = new CRC32();
+    private long windowEnd;
+
+    private final Sink content;
+    private final byte[] piece = new byte[1 << 18];
+    private int filled;
+
+    private Gzip(long zippedBytes, Source zipped, Sink content) {
+        this.zippedBytes = zippedBytes;
+        this.zipped = zipped;
+        this.content = content;
+    }
+
+    /** {@return whether a file of that name is unpacked when it is opened} */
+    public static boolean isItsName(String name) {
+        return FileNames.endsIn(name, ".gz");
+    }
+
+    /**
+     * Unpacks a whole file.
+     *
+     * @throws InvalidInputException if it is damaged
+     */
+    public static void unpack(String name, long zippedBytes, Source zipped, Sink content) {
+        Gzip gzip = new Gzip(zippedBytes, zipped, content);
+        try {
+            do {
+                gzip.skipHeader();
+                gzip.inflate();
+            } while (gzip.window.hasRemaining() || gzip.windowEnd < zippedBytes);
+        } catch (DataFormatException _) {
+            throw new InvalidInputException(name, "this is not a whole gzip file");
+        }
+        content.write(gzip.piece, 0, gzip.filled);
+    }
+
+    private void skipHeader() throws DataFormatException {
+        checksum.reset();
+        require(number(3) == MAGIC);
+        int flags = number(1);
+        require((flags & RESERVED) == 0);
+        skip(TIME_AND_SYSTEM_BYTES);
+        if ((flags & HAS_EXTRA) != 0) {
+            skip(number(2));
+        }
+        for (int texts = Integer.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
+            texts -= number(1) == 0 ? 1 : 0;
+        }
+        if ((flags & HAS_HEADER_CRC) != 0) {
+            require((checksum.getValue() & 0xffff) == number(2));
+        }
+    }
+
+    private void inflate() throws DataFormatException {
+        checksum.reset();
+        try (Inflater inflater = new Inflater(true)) {
+            while (!inflater.finished()) {
+                inflater.setInput(unread());
+                int length = inflater.inflate(piece, filled, piece.length - filled);
+                checksum.update(piece, filled, length);
+                filled += length;
+                if (filled == piece.length) {
+                    content.write(piece, 0, filled);
+                    filled = 0;
+                }
+            }
+            require((int) checksum.getValue() == number(4));
+            require((int) inflater.getBytesWritten() == number(4));
+        }
+    }
+
+    private void skip(int bytes) throws DataFormatException {
+        for (int skipped = 0; skipped < bytes; skipped++) {
+            number(1);
+        }
+    }
+
+    /** Reads a number, and adds its bytes to the checksum, which is the header's until the data begins. */
+    private int number(int bytes) throws DataFormatException {
+        int value = 0;
+        for (int at = 0; at < bytes; at++) {
+            int b = Byte.toUnsignedInt(unread().get());
+            checksum.update(b);
+            value |= b << (Byte.SIZE * at);
+        }
+        return value;
+    }
+
+    private ByteBuffer unread() throws DataFormatException {
+        if (!window.hasRemaining()) {
+            int length = (int) Math.min(window.capacity(), zippedBytes - windowEnd);
+            require(length > 0);
+            zipped.read(windowEnd, window.array(), 0, length);
+            windowEnd += length;
+            window.clear().limit(length);
+        }
+        return window;
+    }
+
+    private static void require(boolean sound) throws DataFormatException {
+        if (!sound) {
+            throw new DataFormatException();
+        }
+    }
+}
