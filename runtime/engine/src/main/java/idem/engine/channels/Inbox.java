@@ -255,7 +255,14 @@ public final class Inbox extends BlockQueue {
     }
 
     /** Takes the new part of a segment from another shard, and says whether there was any. */
-    boolean take(long start, long startHash, long endHash, int positions, ByteSource in, SharedBytes batch, List<Cell> mentioned) {
+    boolean take(
+            long start,
+            long startHash,
+            long endHash,
+            int positions,
+            ByteSource in,
+            SharedBytes batch,
+            List<Cell> mentioned) {
         int length = (int) in.unsigned();
         int packedBytes = in.getInt();
         long overlap = received - start;

@@ -1,7 +1,7 @@
 package idem.engine.channels;
 
-import idem.engine.channels.PackedBlocks.Saved;
 import idem.engine.blocks.Blocks;
+import idem.engine.channels.PackedBlocks.Saved;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.snapshot.ImageReader;
@@ -49,7 +49,9 @@ final class QueueImage {
 
     void write(BlockQueue queue) {
         for (long before = 0, block = queue.head; block != 0; block = blocks.next(before)) {
-before = queue.packed.sourceOf(block) instanceof Saved saved ? writeSealed(queue, block, saved) : writeStretch(queue, before, queue.packed.isPacked(block) ? queue.unpack(before, block) : block);
+            before = queue.packed.sourceOf(block) instanceof Saved saved
+                    ? writeSealed(queue, block, saved)
+                    : writeStretch(queue, before, queue.packed.isPacked(block) ? queue.unpack(before, block) : block);
         }
         out.writeInt(END);
     }
@@ -71,7 +73,7 @@ before = queue.packed.sourceOf(block) instanceof Saved saved ? writeSealed(queue
     }
 
     private static void readSealed(BlockQueue queue, ImageReader in) {
-long block = queue.packed.add(new Saved(in.readInt(), in.readInt(), in.readSealed()));
+        long block = queue.packed.add(new Saved(in.readInt(), in.readInt(), in.readSealed()));
         queue.link(block, block);
         int served = in.readInt();
         if (served > 0 && queue.load()) {
@@ -105,8 +107,8 @@ long block = queue.packed.add(new Saved(in.readInt(), in.readInt(), in.readSeale
             writeFutures(first, after);
             return last;
         }
-var saved = new Saved(count, Entry.positionsBetween(words, 0, count), new Sealed(packed.toArray()));
-long whole = queue.packed.add(saved);
+        var saved = new Saved(count, Entry.positionsBetween(words, 0, count), new Sealed(packed.toArray()));
+        long whole = queue.packed.add(saved);
         for (long block = first, next; block != after; block = next) {
             for (int i = 0; i < blocks.mentionCount(block); i++) {
                 blocks.mention(whole, blocks.mentioned(block, i));

@@ -53,7 +53,9 @@ public final class SharedBytes {
      * owner they are copied, so that they don't keep the rest alive.
      */
     public SharedBytes part(int from, int count) {
-        return hasOwner() ? new SharedBytes(array, from, count, readers) : of(Arrays.copyOfRange(array, from, from + count), 0);
+        return hasOwner()
+                ? new SharedBytes(array, from, count, readers)
+                : of(Arrays.copyOfRange(array, from, from + count), 0);
     }
 
     public void release() {

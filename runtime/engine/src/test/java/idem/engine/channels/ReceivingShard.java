@@ -1,7 +1,5 @@
 package idem.engine.channels;
 
-import idem.engine.ports.SharedBytes;
-import java.util.concurrent.atomic.AtomicInteger;
 import idem.api.Merged;
 import idem.engine.blocks.Blocks;
 import idem.engine.calls.CursorPages;
@@ -16,6 +14,7 @@ import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.engine.ports.SharedBytes;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import idem.engine.snapshot.ImageReader;
@@ -30,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** The receiving ends of one shard, with nothing around them. Tests put requests in, serve them, and take checkpoints. */
@@ -103,8 +103,16 @@ final class ReceivingShard {
         out.putUnsigned(words.length);
         out.putInt(packed.size());
         out.append(packed.toArray(), 0, packed.size());
-var batch = new SharedBytes(out.toArray(), 0, out.size(), logReaders);
-        var _ = inbox(sender).take(start, startHash, endHash, positionsOf(words), new ByteSource(batch.array()), batch, futuresOf(stream.subList(from, to)));
+        var batch = new SharedBytes(out.toArray(), 0, out.size(), logReaders);
+        var _ = inbox(sender)
+                .take(
+                        start,
+                        startHash,
+                        endHash,
+                        positionsOf(words),
+                        new ByteSource(batch.array()),
+                        batch,
+                        futuresOf(stream.subList(from, to)));
         batch.release();
     }
 
