@@ -11,8 +11,9 @@ The allowance is renewed by each commit, so a neighbour that keeps the node full
 
 **Not changed.** Tasks that nobody awaits still work ahead, and their results stay for as long as an object holds their futures. That is the program's state: the reference starts every task at once too.
 Holding those back while the node lacks room was tried, and saved at most a third, since they also run whenever their reader waits for credit. A result whose future was never sent goes with the last reference to it.
-There is one exception: a result that a checkpoint has sealed stays as long as a smaller one in the same block is held (`SavedTasks`).
-That is the open bug `sealed-block-keeps-a-dead-result`. In `DeadValuesTest.soAreThoseBesideSmallOnesThatAreKept` the node keeps all 25 MiB, and under 3 if the small results are dropped too.
+
+**A second leak.** A result that a checkpoint had sealed stayed as long as a smaller one in the same block was held, since `SavedTasks` judged a block sparse by its count of tasks.
+It now counts words, and a large task gets a block to itself. In `DeadValuesTest.soAreThoseBesideSmallOnesThatAreKept` the node had kept all 25 MiB.
 
 **Test.** `OpenMemoryBugsTest.tasksDoNotFillTheHeapWhileTheirReaderWaitsForACommit`, which failed before, and a campaign after it.
 

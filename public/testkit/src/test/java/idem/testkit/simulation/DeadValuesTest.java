@@ -45,7 +45,6 @@ class DeadValuesTest {
     }
 
     @Test
-    @OpenBug(name = "sealed-block-keeps-a-dead-result", symptom = FULLEST)
     void soAreThoseBesideSmallOnesThatAreKept() {
         assertThat(peakBytes(Workload.sized(Gleanings.class, "keeps=1"), 10 * MS))
                 .as(FULLEST)

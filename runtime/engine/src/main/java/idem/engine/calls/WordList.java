@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Encoded values that are not on their way to anyone yet. */
 public final class WordList extends WordWriter {
+    private static final int MOST_KEPT_WORDS = 1 << 14;
+
     private final List<NamedFuture<?>> futures = new ArrayList<>(0);
 
     public int size() {
@@ -16,6 +18,17 @@ public final class WordList extends WordWriter {
     /** Lists the futures in the values, in order, with repeats. */
     public List<NamedFuture<?>> futures() {
         return futures;
+    }
+
+    /** Returns the words, and empties the list for other values. It keeps its room, unless that is large. */
+    public int[] take() {
+        int[] taken = words.length > MOST_KEPT_WORDS && end == words.length ? words : Arrays.copyOf(words, end);
+        if (words.length > MOST_KEPT_WORDS) {
+            words = new int[0];
+        }
+        end = 0;
+        futures.clear();
+        return taken;
     }
 
     @Override

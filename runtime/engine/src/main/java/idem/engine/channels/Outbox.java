@@ -425,7 +425,7 @@ public final class Outbox extends Outlet {
             earlierMentioned = earlierMentioned == null ? new ArrayList<>() : earlierMentioned;
             earlierMentioned.add(lastMentioned);
         }
-        lastMentioned = (Cell) future;
+        lastMentioned = Cell.of(future);
         channelTable.futures().escape(lastMentioned);
     }
 

@@ -73,11 +73,19 @@ public final class Cell extends NamedFuture<Object> {
     public interface Producer {
         /** Hears that somebody waits for the value, or may do so where this shard can't see it. */
         void hurry();
+
+        /** Returns the cell of its future, which it makes when first asked. */
+        Cell cell();
     }
 
     Cell(FutureTable table, FutureName name) {
         super(name.caller(), name.number());
         this.table = table;
+    }
+
+    /** Returns the cell of a future that a program holds. That of a task may be the task itself. */
+    public static Cell of(NamedFuture<?> future) {
+        return future instanceof Cell cell ? cell : ((Producer) future).cell();
     }
 
     @Override

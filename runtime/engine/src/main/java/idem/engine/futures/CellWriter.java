@@ -44,7 +44,7 @@ public final class CellWriter {
     private @Nullable IdentityHashMap<Cell, Integer> indexes;
 
     private final Set<FutureName> largeInUse = new LinkedHashSet<>(0);
-    private final Set<Cell.Producer> producers = new LinkedHashSet<>(0);
+    private final List<Cell.Producer> producers = new ArrayList<>(0);
 
     private CellWriter(ToIntFunction<Cell> kindIfLarge, @Nullable ChainCuts cuts) {
         this.kindIfLarge = kindIfLarge;
@@ -82,8 +82,13 @@ public final class CellWriter {
         }
     }
 
-    /** Returns the producers that {@link #addHeld} has left cells to, each once, though an image may name a cell twice. */
-    public Set<Cell.Producer> producers() {
+    /** Includes a producer that an object's state refers to, and that has no cell. */
+    public void addHeld(Cell.Producer producer) {
+        producers.add(producer);
+    }
+
+    /** Returns the producers that are to save their own values, as often as the image has named each. */
+    public List<Cell.Producer> producers() {
         return producers;
     }
 

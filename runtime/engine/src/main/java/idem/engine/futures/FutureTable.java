@@ -444,7 +444,7 @@ public final class FutureTable {
         }
     }
 
-    Values values() {
+    public Values values() {
         return values;
     }
 

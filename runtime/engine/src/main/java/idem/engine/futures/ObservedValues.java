@@ -48,6 +48,7 @@ public final class ObservedValues {
     private final ArrayDeque<FutureName> expected = new ArrayDeque<>(0);
 
     private volatile long everExpected;
+    private Runnable beforeHearing = () -> {};
 
     /** The hash of the value that a shard has seen for a future. */
     public record Sighting(FutureName name, long hash) {
@@ -82,6 +83,16 @@ public final class ObservedValues {
         return homes;
     }
 
+    /** Says whether others have seen values that this shard has yet to compare. */
+    public boolean areAnyAwaited() {
+        return !heard.isEmpty();
+    }
+
+    /** Has {@code action} run before each sighting is heard, to put in the table the futures that are not yet there. */
+    public void beforeHearing(Runnable action) {
+        beforeHearing = action;
+    }
+
     public void checkpoint() {
         atLatest = dropped + own.size();
     }
@@ -106,6 +117,7 @@ public final class ObservedValues {
 
     /** Takes what another shard has seen of one of this shard's futures. Then {@link #compare} it, if it is settled. */
     void hear(Sighting sighting) {
+        beforeHearing.run();
         Awaited earlier = heard.put(sighting.name, new Awaited(sighting.hash, COMMITS_AWAITED));
         if (earlier != null && earlier.hash != sighting.hash) {
             throw new ValueDivergence("a future");

@@ -12,6 +12,7 @@ import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.snapshot.Tracker;
+import idem.engine.tasks.OwnTask;
 import idem.engine.trace.Traced;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Milestones;
@@ -92,6 +93,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     @Nullable
     Cell awaitedFuture;
+
+    /** Null unless it has just been suspended for a task, which it will either run or wait for as a future. */
+    @Nullable
+    OwnTask awaitedTask;
 
     @Nullable
     Outbox heldBy;

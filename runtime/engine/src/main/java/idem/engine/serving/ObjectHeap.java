@@ -3,6 +3,7 @@ package idem.engine.serving;
 import idem.engine.calls.Stub;
 import idem.engine.frames.Continuation;
 import idem.engine.futures.Cell;
+import idem.engine.tasks.OwnTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,9 @@ final class ObjectHeap {
 
     /** Says whether instances of a class belong to the engine, and so are not copied with the object. */
     static boolean isExternal(Class<?> type) {
-        return Stub.class.isAssignableFrom(type) || type == Cell.class || type == Services.ShardPublisher.class;
+        return Stub.class.isAssignableFrom(type)
+                || type == Cell.class
+                || type == OwnTask.class
+                || type == Services.ShardPublisher.class;
     }
 }

@@ -14,6 +14,8 @@ import idem.engine.channels.ChannelTable;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
+import idem.engine.tasks.OwnTask;
+import idem.engine.tasks.TaskRunner;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Route;
@@ -46,6 +48,7 @@ public final class Server {
     private final Population population;
     private final ChannelTable channelTable;
     private final Services services;
+    private final TaskRunner tasks;
     private final BooleanSupplier sliceOver;
     private final RunServer runs;
     private final @Nullable RoundTrip roundTrip;
@@ -67,9 +70,11 @@ public final class Server {
      * @param sliceOver says when to give the thread back; it may throw an error to abandon the shard
      * @param roundTrips whether to replace an object with a snapshot of itself at every suspension, as a test
      */
-    public Server(Population population, Services services, BooleanSupplier sliceOver, boolean roundTrips) {
+    public Server(
+            Population population, Services services, TaskRunner tasks, BooleanSupplier sliceOver, boolean roundTrips) {
         this.population = population;
         this.services = services;
+        this.tasks = tasks;
         this.sliceOver = sliceOver;
         channelTable = population.post();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
@@ -261,6 +266,9 @@ public final class Server {
             serve(object, requireNonNull(inbox), 1);
             return true;
         }
+        if (object.awaitedTask != null) {
+            runOrAwait(object, object.awaitedTask);
+        }
         if (object.awaitedFuture != null && !object.awaitedFuture.hasValue()) {
             object.awaitedFuture.whenChanged(object);
             return false;
@@ -286,6 +294,12 @@ public final class Server {
             onTop = null;
         }
         return true;
+    }
+
+    private void runOrAwait(ActiveObject caller, OwnTask task) {
+        caller.awaitedTask = null;
+        tasks.runIfBrief(task);
+        caller.awaitedFuture = task.isFinished() ? null : task.cell();
     }
 
     /**

@@ -15,14 +15,13 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.Outbox;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
-import idem.engine.futures.FutureName;
 import idem.engine.protocol.Ordinal;
+import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +37,7 @@ public final class Services extends Activity {
     private final TaskQueue tasks;
     private final ResultSink results;
     private @Nullable ActiveObject running;
+    private @Nullable WordList spareWords;
 
     /** Why the code that is running has just suspended. */
     Suspended.Reason reason = Suspended.Reason.PAUSE;
@@ -136,14 +136,15 @@ public final class Services extends Activity {
     @Override
     public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
         ActiveObject caller = running();
-        WordList words = encode(argument);
+        // Writing a collection can run the program's code, and so start another task.
+        WordList words = spareWords == null ? new WordList() : spareWords;
+        spareWords = null;
+        write(argument, words);
         if (!words.futures().isEmpty()) {
             throw Misuse.futureForTask();
         }
-        Cell future = tasks.start(
-                new FutureName(caller.id, caller.futures++),
-                function.getClass(),
-                Arrays.copyOf(words.array(), words.size()));
+        OwnTask future = tasks.start(caller.id, caller.futures++, function.getClass(), words.take());
+        spareWords = words;
         if (tasks.isCrowded()) {
             caller.interrupted = true;
             ContinuationContext.current().pollSoon();
@@ -176,6 +177,12 @@ public final class Services extends Activity {
     public void await(Cell future) {
         ContinuationContext.current().suspend();
         running().awaitedFuture = future;
+    }
+
+    /** Suspends the running object until one of its tasks has finished. */
+    public void await(OwnTask task) {
+        ContinuationContext.current().suspend();
+        running().awaitedTask = task;
     }
 
     /** Names the object that ran last, if any has. */
@@ -211,6 +218,11 @@ public final class Services extends Activity {
 
     WordList encode(@Nullable Object value) {
         var words = new WordList();
+        write(value, words);
+        return words;
+    }
+
+    private void write(@Nullable Object value, WordList words) {
         ContinuationContext strand = ContinuationContext.current();
         strand.pin();
         try {
@@ -218,7 +230,6 @@ public final class Services extends Activity {
         } finally {
             strand.unpin();
         }
-        return words;
     }
 
     /** Finds the ordinals of the shard's latest results, which are given in the order published. */

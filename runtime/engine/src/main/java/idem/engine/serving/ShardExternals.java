@@ -14,6 +14,7 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.tasks.OwnTask;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 
@@ -40,6 +41,13 @@ record ShardExternals(Population population, Services services, CellWriter held,
         } else if (external instanceof Cell cell) {
             held.addHeld(cell);
             new External.Future(cell.caller(), cell.number()).write(out);
+        } else if (external instanceof OwnTask task) {
+            if (task.hasCell()) {
+                held.addHeld(task.cell());
+            } else {
+                held.addHeld(task);
+            }
+            new External.Future(task.caller(), task.number()).write(out);
         } else if (external instanceof Services.ShardPublisher publisher) {
             new External.Publisher(publisher.wired().patterns()).write(out);
         } else {
@@ -74,6 +82,10 @@ record ShardExternals(Population population, Services services, CellWriter held,
 
     @Override
     public long heldBytes(Object object) {
-        return object instanceof Cell cell ? cell.valueBytes() : parts.sizeBytes(object);
+        return switch (object) {
+            case Cell cell -> cell.valueBytes();
+            case OwnTask task -> task.valueBytes();
+            default -> parts.sizeBytes(object);
+        };
     }
 }

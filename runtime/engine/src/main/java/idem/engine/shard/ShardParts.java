@@ -17,6 +17,7 @@ import idem.engine.serving.Population;
 import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
 import idem.engine.snapshot.Paging;
+import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;
@@ -82,9 +83,11 @@ final class ShardParts {
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
                 futures,
+                this::awaitTask,
                 population::taskThrew,
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
+        futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results::add);
         stalls = new StallFinder(index, population, this::passOn);
     }
@@ -111,6 +114,10 @@ final class ShardParts {
 
     private void await(Cell future) {
         services.await(future);
+    }
+
+    private void awaitTask(OwnTask task) {
+        services.await(task);
     }
 
     void leaveIfDismissed() {

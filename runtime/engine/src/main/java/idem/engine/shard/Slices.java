@@ -36,6 +36,7 @@ final class Slices {
         server = new Server(
                 parts.population,
                 parts.services,
+                taskRunner,
                 this::isSliceOver,
                 parts.world.tuning().roundTrips());
     }

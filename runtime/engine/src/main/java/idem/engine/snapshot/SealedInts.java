@@ -21,6 +21,10 @@ public final class SealedInts {
         lengthBytes = Math.toIntExact(bytes);
     }
 
+    public int length() {
+        return lengthBytes / Integer.BYTES;
+    }
+
     public int[] part(int index) {
         return parts[index];
     }

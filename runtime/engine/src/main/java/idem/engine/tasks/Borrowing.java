@@ -1,6 +1,7 @@
 package idem.engine.tasks;
 
 import idem.engine.plan.LoadedProgram;
+import idem.verifier.outcome.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,7 @@ public final class Borrowing extends TaskSource {
 
     public Borrowing(TaskLoan.Out loan, LoadedProgram program) {
         shard = loan.shard();
-        loan.calls()
-                .forEach(
-                        call -> tasks.add(new Task(call.name(), program.classNamed(call.function()), call.argument())));
+        loan.calls().forEach(call -> tasks.add(new Borrowed(call, program.classNamed(call.function()))));
     }
 
     public int size() {
@@ -26,7 +25,7 @@ public final class Borrowing extends TaskSource {
     }
 
     public @Nullable NextTask next() {
-        return tasks.isEmpty() ? null : new NextTask(tasks.element().name.number(), false);
+        return tasks.isEmpty() ? null : new NextTask(tasks.element().number(), false);
     }
 
     public TaskLoan.Back results() {
@@ -39,16 +38,26 @@ public final class Borrowing extends TaskSource {
         return tasks.peek();
     }
 
-    /** Results that turn out far larger than their shard expected are left for it to compute. */
-    @Override
-    void finishFirst(int[] reply) {
-        Task task = tasks.remove();
-        task.finished = true;
-        if (reply.length > 2 * TaskLoan.MOST_WORDS - resultWords) {
-            tasks.clear();
-        } else {
-            resultWords += reply.length;
-            results.add(new TaskLoan.Result(task.name, reply, task.trace));
+    private final class Borrowed extends Task {
+        Borrowed(TaskLoan.Call call, Class<?> function) {
+            super(call.name().caller(), call.name().number(), function, call.argument());
+        }
+
+        @Override
+        public Object get() {
+            throw new InternalError("no program holds a borrowed task");
+        }
+
+        /** Results that turn out far larger than their shard expected are left for it to compute. */
+        @Override
+        void finish(int[] reply, @Nullable Trace trace) {
+            tasks.remove();
+            if (reply.length > 2 * TaskLoan.MOST_WORDS - resultWords) {
+                tasks.clear();
+            } else {
+                resultWords += reply.length;
+                results.add(new TaskLoan.Result(name(), reply, trace));
+            }
         }
     }
 }

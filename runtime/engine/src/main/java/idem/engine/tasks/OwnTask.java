@@ -1,15 +1,36 @@
 package idem.engine.tasks;
 
+import static java.util.Objects.requireNonNull;
+
+import idem.api.Future;
+import idem.api.spi.NamedFuture;
+import idem.engine.calls.PlainReader;
+import idem.engine.calls.Values;
 import idem.engine.futures.Cell;
+import idem.verifier.outcome.Trace;
 import org.jspecify.annotations.Nullable;
 
-/** A task in its caller's shard, where it has a future to fill. */
-final class OwnTask extends Task implements Cell.Producer {
-    private final TaskQueue queue;
-    final Cell future;
+/**
+ * A task in its caller's shard, which is also the future that the caller holds. Most are read only by their caller, and never get
+ * the {@link Cell} by which a future is found by name, waited for and sent.
+ */
+public final class OwnTask extends Task implements Cell.Producer {
+    private static final int[] NO_WORDS = {};
 
-    /** Its argument, for as long as checkpoints may hold that in place of its result. */
-    int @Nullable [] recipe;
+    private final TaskQueue queue;
+
+    /** The words of its reply. It is null until the task has finished. */
+    private int @Nullable [] result;
+
+    /** The value, if it is one whose copies can't be told apart. */
+    private @Nullable Object shared;
+
+    private @Nullable Cell cell;
+
+    /** Where it waits in the background, if it does. */
+    BackgroundTasks.@Nullable Run run;
+
+    int placeInRun;
 
     /** The block that last sealed its words, and its place there. */
     @Nullable
@@ -17,26 +38,109 @@ final class OwnTask extends Task implements Cell.Producer {
 
     int savedPlace;
 
-    OwnTask(TaskQueue queue, Cell future, Class<?> function, int[] argument) {
-        super(future.name(), function, argument);
+    /** The number of the latest image that has listed it. */
+    int listedInImage;
+
+    OwnTask(TaskQueue queue, long caller, long number, Class<?> function, int[] argument) {
+        super(caller, number, function, argument);
         this.queue = queue;
-        this.future = future;
     }
 
-    /** Says whether a checkpoint must keep its result, rather than its argument. */
-    boolean keepsResult() {
-        return finished && recipe == null;
+    @Override
+    @SuppressWarnings("NullAway") // A result may be null, whatever its type.
+    public Object get() {
+        return cell != null ? cell.get() : shared != null ? shared : decodeOrWait();
     }
 
-    /** Returns whichever of the two a checkpoint keeps. */
-    int[] words() {
-        return !finished ? argument : recipe != null ? recipe : future.reply();
+    @Override
+    protected Object getShared() {
+        return cell != null ? NamedFuture.read(cell) : get();
+    }
+
+    @Override
+    public Cell cell() {
+        if (cell == null) {
+            cell = queue.futures.call(name(), Cell.TASK_CALLEE, Cell.TASK_METHOD);
+            cell.producedBy(this);
+            if (result != null) {
+                queue.futures.reply(name(), result, Cell.NONE);
+            }
+        }
+        return cell;
+    }
+
+    public boolean hasCell() {
+        return cell != null;
     }
 
     @Override
     public void hurry() {
-        if (!awaited && !finished) {
+        if (!awaited && !isFinished()) {
             queue.promote(this);
         }
+    }
+
+    public boolean isFinished() {
+        return result != null;
+    }
+
+    /** Returns the size of its value, or zero until it has one. */
+    public long valueBytes() {
+        return result == null ? 0 : (long) Integer.BYTES * result.length;
+    }
+
+    @Override
+    void finish(int[] reply, @Nullable Trace trace) {
+        queue.conclude(this, reply, trace);
+        queue.press();
+    }
+
+    /** A long task's argument takes little memory for the time, and may yet stand for its result in checkpoints. */
+    @Override
+    void begun() {
+        if (saved == null && !queue.costs.areLendable()) {
+            super.begun();
+        }
+    }
+
+    void fill(int[] reply) {
+        result = reply;
+        execution = null;
+        if (cell != null) {
+            queue.futures.reply(name(), reply, Cell.NONE);
+        }
+    }
+
+    /** Has checkpoints keep its result from now on. */
+    void dropArgument() {
+        argument = null;
+        saved = null;
+    }
+
+    /** Says whether a checkpoint must keep its result, rather than its argument. */
+    boolean keepsResult() {
+        return result != null && argument == null;
+    }
+
+    /** Returns whichever of the two a checkpoint keeps. Of a suspended task it keeps only the frames. */
+    int[] words() {
+        return execution != null ? NO_WORDS : argument != null ? argument : requireNonNull(result);
+    }
+
+    private @Nullable Object decodeOrWait() {
+        if (result == null) {
+            queue.suspendFor(this);
+            return null;
+        }
+        var in = new PlainReader(result, 0);
+        Values values = queue.futures.values();
+        if (in.peek() == Values.FAILURE) {
+            throw values.readFailure(in);
+        }
+        Object value = values.read(in) instanceof Future<?> ready ? ready.get() : null;
+        if (Values.isShareable(value)) {
+            shared = value;
+        }
+        return value;
     }
 }

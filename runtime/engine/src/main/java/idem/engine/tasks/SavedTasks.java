@@ -1,6 +1,5 @@
 package idem.engine.tasks;
 
-import idem.engine.futures.FutureName;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
@@ -22,22 +21,23 @@ import java.util.List;
 final class SavedTasks {
     private static final int ENTRY_INTS = 7;
 
-    /** Once so small a part is in use, that is sealed anew, and the rest can go. */
-    private static final int TASKS_PER_LEAST_IN_USE = 4;
+    /** Once so small a part of its words is in use, that is sealed anew, and the rest can go. */
+    private static final int WORDS_PER_LEAST_IN_USE = 4;
 
     private final List<Class<?>> functions;
     private final SealedInts sealed;
-    private final int count;
+    private final long words;
 
     /** The tasks that the image being written has. */
     private final BitSet inUse = new BitSet();
 
+    private long wordsInUse;
     private boolean sparse;
 
     private SavedTasks(List<Class<?>> functions, int[][] entriesAndWords) {
         this.functions = functions;
         sealed = new SealedInts(entriesAndWords);
-        count = entriesAndWords.length - 1;
+        words = sealed.length();
     }
 
     /** Seals tasks, all of which the image being written has. */
@@ -54,8 +54,8 @@ final class SavedTasks {
             }
             parts[1 + place] = task.words();
             int at = 1 + ENTRY_INTS * place;
-            putLong(entries, at, task.name.caller());
-            putLong(entries, at + 2, task.name.number());
+            putLong(entries, at, task.caller());
+            putLong(entries, at + 2, task.number());
             entries[at + 4] = functions.indexOf(task.function);
             entries[at + 5] = task.keepsResult() ? 1 : 0;
             entries[at + 6] = task.words().length;
@@ -65,6 +65,7 @@ final class SavedTasks {
             block.claim(tasks.get(place), place);
         }
         block.inUse.set(0, tasks.size());
+        block.wordsInUse = block.words;
         return block;
     }
 
@@ -86,26 +87,29 @@ final class SavedTasks {
         var block = new SavedTasks(functions, parts);
         for (int place = inUse.nextSetBit(0); place >= 0; place = inUse.nextSetBit(place + 1)) {
             int at = 1 + ENTRY_INTS * place;
-            var name = new FutureName(getLong(ints, at), getLong(ints, at + 2));
-            OwnTask task = queue.add(name, functions.get(ints[at + 4]), parts[1 + place]);
+            OwnTask task =
+                    queue.add(getLong(ints, at), getLong(ints, at + 2), functions.get(ints[at + 4]), parts[1 + place]);
+            // The restored objects have found its future by name.
+            var _ = task.cell();
             if (ints[at + 5] != 0) {
-                task.recipe = null;
-                queue.finish(task, task.argument);
+                task.dropArgument();
+                queue.finish(task, parts[1 + place]);
             }
             block.claim(task, place);
         }
     }
 
-    /** Says whether one of its tasks is still as it was sealed, and may stay here. */
+    /** Says whether one of its tasks was sealed with those very words, and may stay here. */
     @SuppressWarnings("ReferenceEquality") // A task's words are replaced, and never changed.
-    boolean holds(OwnTask task) {
-        return !sparse && sealed.part(1 + task.savedPlace) == task.words();
+    boolean holds(OwnTask task, int[] taskWords) {
+        return !sparse && sealed.part(1 + task.savedPlace) == taskWords;
     }
 
     /** Notes that the image being written has a task, and says whether that is the first of this block. */
     boolean use(OwnTask task) {
         boolean first = inUse.isEmpty();
         inUse.set(task.savedPlace);
+        wordsInUse += ENTRY_INTS + sealed.part(0)[ENTRY_INTS * (1 + task.savedPlace)];
         return first;
     }
 
@@ -116,7 +120,8 @@ final class SavedTasks {
         }
         out.writeLongs(inUse.toLongArray());
         out.writeSealedInts(sealed);
-        sparse = TASKS_PER_LEAST_IN_USE * inUse.cardinality() < count;
+        sparse = WORDS_PER_LEAST_IN_USE * wordsInUse < words;
+        wordsInUse = 0;
         inUse.clear();
     }
 

@@ -19,6 +19,15 @@ final class TaskCosts {
         meanWords += (words - meanWords) / seen;
     }
 
+    /** Says whether tasks are known to take less than that. */
+    boolean areShorterThan(long ns) {
+        return seen > 0 && meanNs < (double) ns;
+    }
+
+    boolean areLendable() {
+        return lendableNs() > 0;
+    }
+
     /** Returns the time that a task takes, or 0 if they are too short for their size, or none has finished yet. */
     long lendableNs() {
         boolean pays = meanNs >= LEAST_TASK_NS + LEAST_NS_PER_WORD * meanWords && meanWords < TaskLoan.MOST_WORDS;

@@ -12,7 +12,7 @@ import idem.engine.snapshot.ImageWriter;
 import idem.verifier.heap.StaticObjects;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each checkpoint seals only the arguments and results that are new, in {@link SavedTasks}. Tasks start, finish and are
  * read roughly by age, so those of a block, which are of about one age, go at about the same time.
  *
- * <p>A task that finished before anybody waited for it is written as if it had not begun. Its argument is stored already,
- * and few results are ever lost, so computing those again costs less than storing them all.
+ * <p>A task that finished before anybody waited for it is written as if it had not begun, if its argument is stored already
+ * or is much the smaller. Few results are ever lost, so computing those again costs less than storing them all.
  *
  * <pre>
  * count | count x block | count x (caller, number, awaited, entered, frames if so), for the tasks that are either
@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskImage {
     private static final int FULL_BLOCK_WORDS = 4096;
+    private static final Comparator<OwnTask> OLDEST_FIRST = (one, other) -> Long.compare(one.number(), other.number());
 
     /** A task holds no reference, publisher or future of a request. */
     private static final Externals NO_EXTERNALS = new Externals() {
@@ -55,19 +56,24 @@ public final class TaskImage {
     /** A restored shard may have so much work to do again. Nobody waits for most of it, and other nodes can help. */
     private static final long MOST_REDONE_NS = 4_000_000_000L;
 
+    /** Tasks that are too short to lend are done again with no help. */
+    private static final long MOST_REDONE_ALONE_NS = 100_000_000;
+
     private TaskImage() {}
 
-    /** Writes the queue, and the finished ones among the tasks whose futures the shard's objects hold. */
+    /** Writes the queue, and the finished ones among the tasks whose futures the shard's objects hold, which may be listed twice. */
     public static void write(TaskQueue queue, Collection<Cell.Producer> held, ImageWriter out) {
         List<OwnTask> tasks = queue.unfinished();
         List<OwnTask> active = new ArrayList<>();
         for (OwnTask task : tasks) {
-            if (task.awaited || task.frames != null) {
+            if (task.awaited || task.execution != null) {
                 active.add(task);
             }
         }
+        int image = queue.beginImage();
         for (Cell.Producer producer : held) {
-            if (producer instanceof OwnTask task && task.finished) {
+            if (producer instanceof OwnTask task && task.isFinished() && task.listedInImage != image) {
+                task.listedInImage = image;
                 tasks.add(task);
             }
         }
@@ -90,18 +96,18 @@ public final class TaskImage {
         }
         Map<FutureName, OwnTask> unfinished = new HashMap<>();
         for (OwnTask task : queue.unfinished()) {
-            unfinished.put(task.name, task);
+            unfinished.put(task.name(), task);
         }
         for (int left = in.readInt(); left > 0; left--) {
-            readState(requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong()))), in);
+            readState(requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong()))), program, in);
         }
     }
 
     /** Replaces a suspended task's state with a restored snapshot of it, to show that a program can't tell. */
-    static void roundTrip(Task task, StaticObjects statics) {
+    static void roundTrip(Execution execution, StaticObjects statics) {
         var out = new ImageWriter(statics);
-        writeFrames(task, out);
-        readFrames(task, new ImageReader(statics, List.of(out.finish().blob())));
+        writeFrames(execution, out);
+        readFrames(execution, new ImageReader(statics, List.of(out.finish().blob())));
     }
 
     /** Has the youngest results stored, if computing them all again would take too long. */
@@ -109,17 +115,18 @@ public final class TaskImage {
         List<OwnTask> redone = new ArrayList<>();
         long redoneNs = 0;
         for (OwnTask task : tasks) {
-            if (task.finished && task.recipe != null) {
+            if (task.isFinished() && task.argument != null) {
                 redone.add(task);
                 redoneNs += queue.costOf(task);
             }
         }
-        if (redoneNs > MOST_REDONE_NS) {
-            Collections.sort(redone);
+        long mostNs = queue.costs.areLendable() ? MOST_REDONE_NS : MOST_REDONE_ALONE_NS;
+        if (redoneNs > mostNs) {
+            redone.sort(OLDEST_FIRST);
         }
-        while (redoneNs > MOST_REDONE_NS) {
+        while (redoneNs > mostNs) {
             redoneNs -= queue.costOf(redone.getLast());
-            redone.removeLast().recipe = null;
+            redone.removeLast().dropArgument();
         }
     }
 
@@ -129,7 +136,7 @@ public final class TaskImage {
         List<OwnTask> arguments = new ArrayList<>();
         List<OwnTask> results = new ArrayList<>();
         for (OwnTask task : tasks) {
-            if (task.saved == null || !task.saved.holds(task)) {
+            if (task.saved == null || !task.saved.holds(task, task.words())) {
                 (task.keepsResult() ? results : arguments).add(task);
             } else if (task.saved.use(task)) {
                 blocks.add(task.saved);
@@ -141,45 +148,52 @@ public final class TaskImage {
     }
 
     private static void seal(List<OwnTask> tasks, List<SavedTasks> blocks) {
-        Collections.sort(tasks);
+        tasks.sort(OLDEST_FIRST);
         for (int from = 0, to = 0; from < tasks.size(); from = to) {
             for (long words = 0; words < FULL_BLOCK_WORDS && to < tasks.size(); to++) {
-                words += 1 + tasks.get(to).words().length;
+                int length = tasks.get(to).words().length;
+                // A task keeps its whole block in memory, so a large one gets a block to itself.
+                if (length >= FULL_BLOCK_WORDS && to > from) {
+                    break;
+                }
+                words += 1 + length;
             }
             blocks.add(SavedTasks.of(tasks.subList(from, to)));
         }
     }
 
     private static void writeState(OwnTask task, ImageWriter out) {
-        out.writeLong(task.name.caller());
-        out.writeLong(task.name.number());
+        out.writeLong(task.caller());
+        out.writeLong(task.number());
         out.writeBoolean(task.awaited);
-        out.writeBoolean(task.frames != null);
-        if (task.frames != null) {
-            writeFrames(task, out);
+        out.writeBoolean(task.execution != null);
+        if (task.execution != null) {
+            writeFrames(task.execution, out);
         }
     }
 
-    private static void readState(OwnTask task, ImageReader in) {
+    private static void readState(OwnTask task, LoadedProgram program, ImageReader in) {
         if (in.readBoolean()) {
             task.hurry();
         }
         if (in.readBoolean()) {
-            readFrames(task, in);
+            task.argument = null;
+            task.execution = new Execution(program).resetFor(task);
+            readFrames(task.execution, in);
         }
     }
 
-    private static void writeFrames(Task task, ImageWriter out) {
-        out.writeInt(task.identities);
-        out.writeLong(task.logged);
-        out.writeGraph(new @Nullable Object[] {task.frames, task.statics}, NO_EXTERNALS);
+    private static void writeFrames(Execution execution, ImageWriter out) {
+        out.writeInt(execution.identities);
+        out.writeLong(execution.logged);
+        out.writeGraph(new @Nullable Object[] {execution.frames, execution.statics}, NO_EXTERNALS);
     }
 
-    private static void readFrames(Task task, ImageReader in) {
-        task.identities = in.readInt();
-        task.logged = in.readLong();
+    private static void readFrames(Execution execution, ImageReader in) {
+        execution.identities = in.readInt();
+        execution.logged = in.readLong();
         Object[] root = (Object[]) requireNonNull(in.readGraph(NO_EXTERNALS));
-        task.frames = (Continuation) root[0];
-        task.statics = (Object[]) root[1];
+        execution.frames = (Continuation) root[0];
+        execution.statics = (Object[]) root[1];
     }
 }

@@ -3,18 +3,16 @@ package idem.engine.tasks;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.calls.Values;
-import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.verifier.outcome.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +34,9 @@ public final class TaskQueue extends TaskSource {
     /** An argument is kept beside its result only if that costs little memory. */
     private static final long MOST_WORDS_KEPT_PER_WORD = 4;
 
+    /** An argument that has yet to be stored stands for a result only if that is so many times as large. */
+    private static final long LEAST_WORDS_SPARED_PER_WORD = 2;
+
     /** A task, its future, and their places in the tables. */
     private static final int TASK_BYTES = 300;
 
@@ -52,17 +53,21 @@ public final class TaskQueue extends TaskSource {
     /** How long a pressed task runs alone. */
     private static final int PATIENCE_SLICES = 256;
 
-    private final FutureTable futures;
+    final FutureTable futures;
+    private final Consumer<OwnTask> suspension;
     private final long limitBytes;
     private final long patienceNs;
     private final BiConsumer<int[], Trace> failures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
-    private final TreeSet<OwnTask> background = new TreeSet<>();
+    private final BackgroundTasks background = new BackgroundTasks();
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
-    private final TaskCosts costs = new TaskCosts();
     private final List<OwnTask> pressed = new ArrayList<>(0);
     private boolean crowded;
     private int size;
+    private int images;
+
+    /** Whether any of the tasks may be without a cell. */
+    private boolean anyUnnamed;
 
     /** Those of the tasks that are not pressed. */
     private long argumentWords;
@@ -73,19 +78,43 @@ public final class TaskQueue extends TaskSource {
     /** Those of the results of awaited tasks, since the last commit. */
     private long resultWords;
 
-    /** Makes a queue that tells {@code failures} of each task that throws, once, with its reply and trace. */
-    public TaskQueue(FutureTable futures, BiConsumer<int[], Trace> failures, long queueBytes, long sliceNs) {
+    /**
+     * Makes an empty queue.
+     *
+     * @param suspension suspends the running object until a task has finished
+     * @param failures is told of each task that throws, once, with its reply and trace
+     */
+    public TaskQueue(
+            FutureTable futures,
+            Consumer<OwnTask> suspension,
+            BiConsumer<int[], Trace> failures,
+            long queueBytes,
+            long sliceNs) {
         this.futures = futures;
+        this.suspension = suspension;
         limitBytes = BYTES_PER_QUEUE_BYTE * queueBytes;
         patienceNs = PATIENCE_SLICES * Math.max(1, sliceNs);
         this.failures = failures;
     }
 
-    /** Adds a task, given the class of a function that captures nothing, and returns its future. */
-    public Cell start(FutureName name, Class<?> function, int[] argument) {
-        Cell future = add(name, function, argument).future;
+    /** Adds a task, given the class of a function that captures nothing. */
+    public OwnTask start(long caller, long number, Class<?> function, int[] argument) {
+        OwnTask task = add(caller, number, function, argument);
+        if (futures.sightings().areAnyAwaited()) {
+            var _ = task.cell();
+        } else {
+            anyUnnamed = true;
+        }
         press();
-        return future;
+        return task;
+    }
+
+    /** Gives every task a cell, so that its result is compared with what other shards saw before a replay. */
+    public void nameAll() {
+        if (anyUnnamed) {
+            anyUnnamed = false;
+            unfinished().forEach(OwnTask::cell);
+        }
     }
 
     public int size() {
@@ -102,7 +131,7 @@ public final class TaskQueue extends TaskSource {
         weigh();
         if (crowded && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
             OwnTask task = nextToPress();
-            var _ = task.awaited ? awaited.remove(task) : background.remove(task);
+            withdraw(task);
             task.awaited = true;
             awaited.addFirst(task);
             pressed.add(task);
@@ -139,7 +168,7 @@ public final class TaskQueue extends TaskSource {
         if (task == null || isHeldBack()) {
             return null;
         }
-        return new NextTask(task.awaited || !background.isEmpty() ? task.name.number() : Long.MAX_VALUE, task.awaited);
+        return new NextTask(task.awaited || !background.isEmpty() ? task.number() : Long.MAX_VALUE, task.awaited);
     }
 
     /** Estimates the work that other nodes could take off the shard. */
@@ -159,17 +188,18 @@ public final class TaskQueue extends TaskSource {
             return List.of();
         }
         List<TaskLoan.Out> loans = new ArrayList<>();
-        Iterator<OwnTask> tasks = background.iterator();
-        for (long passedNs = 0; passedNs < keptNs && tasks.hasNext(); passedNs += taskNs) {
-            tasks.next();
+        List<OwnTask> kept = new ArrayList<>();
+        for (long passedNs = 0; passedNs < keptNs && !background.isEmpty(); passedNs += taskNs) {
+            kept.add(takeOldest());
         }
-        for (long leftNs = ns; leftNs > 0 && tasks.hasNext(); ) {
-            List<TaskLoan.Call> calls = take(tasks, Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs));
+        for (long leftNs = ns; leftNs > 0 && !background.isEmpty(); ) {
+            List<TaskLoan.Call> calls = take(Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs), kept);
             leftNs -= taskNs * calls.size();
             if (!calls.isEmpty()) {
                 loans.add(new TaskLoan.Out(shard, taskNs, calls));
             }
         }
+        kept.forEach(background::add);
         return loans;
     }
 
@@ -178,16 +208,13 @@ public final class TaskQueue extends TaskSource {
         for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
             if (task != null) {
-                task.trace = result.trace();
-                conclude(task, result.reply());
+                conclude(task, result.reply(), result.trace());
             }
         }
     }
 
-    OwnTask add(FutureName name, Class<?> function, int[] argument) {
-        var task = new OwnTask(this, futures.call(name, Cell.TASK_CALLEE, Cell.TASK_METHOD), function, argument);
-        task.future.producedBy(task);
-        task.recipe = costs.lendableNs() > 0 ? argument : null;
+    OwnTask add(long caller, long number, Class<?> function, int[] argument) {
+        var task = new OwnTask(this, caller, number, function, argument);
         background.add(task);
         size++;
         argumentWords += task.argumentWords;
@@ -206,14 +233,6 @@ public final class TaskQueue extends TaskSource {
     }
 
     @Override
-    void finishFirst(int[] reply) {
-        OwnTask task = requireNonNull(first());
-        costs.observe(task.spentNs, task.argumentWords + reply.length);
-        conclude(task, reply);
-        press();
-    }
-
-    @Override
     void rotate() {
         awaited.addLast(awaited.removeFirst());
     }
@@ -225,22 +244,38 @@ public final class TaskQueue extends TaskSource {
         awaited.addLast(task);
     }
 
+    void suspendFor(OwnTask task) {
+        suspension.accept(task);
+    }
+
+    /** As {@link #finish}, for a reply that is new, and so must be reported if it is a failure. */
+    void conclude(OwnTask task, int[] reply, @Nullable Trace trace) {
+        if (reply[0] == Values.FAILURE) {
+            // No checkpoint that has counted it may hold it as not begun.
+            task.dropArgument();
+            failures.accept(reply, requireNonNull(trace));
+        } else if (!isWorthRedoing(task, reply.length)) {
+            task.dropArgument();
+        }
+        finish(task, reply);
+    }
+
     /** Removes a task, and fills its future with the words of a reply. */
     void finish(OwnTask task, int[] reply) {
-        var _ = task.awaited ? awaited.remove(task) : background.remove(task);
-        lent.remove(task.name);
+        withdraw(task);
+        if (!lent.isEmpty()) {
+            lent.remove(task.name());
+        }
         size--;
-        argumentWords -= pressed.remove(task) ? 0 : task.argumentWords;
+        argumentWords -= task.awaited && pressed.remove(task) ? 0 : task.argumentWords;
         finished++;
         resultWords += task.awaited ? reply.length : 0;
-        task.finished = true;
-        if (task.awaited || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * reply.length) {
-            task.recipe = null;
-        }
-        task.argument = Task.NO_WORDS;
-        task.frames = null;
-        task.statics = null;
-        futures.reply(task.name, reply, Cell.NONE);
+        task.fill(reply);
+    }
+
+    /** Returns a number that no earlier image of this queue has had. */
+    int beginImage() {
+        return ++images;
     }
 
     /** Estimates how long a finished task would take again. */
@@ -250,7 +285,7 @@ public final class TaskQueue extends TaskSource {
 
     List<OwnTask> unfinished() {
         List<OwnTask> tasks = new ArrayList<>(awaited);
-        tasks.addAll(background);
+        background.forEach(tasks::add);
         lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
         return tasks;
     }
@@ -272,25 +307,40 @@ public final class TaskQueue extends TaskSource {
                 .orElseThrow();
     }
 
-    private void conclude(OwnTask task, int[] reply) {
-        if (reply[0] == Values.FAILURE) {
-            // No checkpoint that has counted it may hold it as not begun.
-            task.recipe = null;
-            failures.accept(reply, requireNonNull(task.trace));
-            task.trace = null;
+    private void withdraw(OwnTask task) {
+        if (task.awaited) {
+            awaited.remove(task);
+        } else {
+            background.remove(task);
         }
-        finish(task, reply);
     }
 
-    private List<TaskLoan.Call> take(Iterator<OwnTask> tasks, long most) {
+    /** Says whether checkpoints would store much less with a task's argument in place of its result. */
+    private static boolean isWorthRedoing(OwnTask task, int resultWords) {
+        if (task.awaited || task.argument == null || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * resultWords) {
+            return false;
+        }
+        return (task.saved != null && task.saved.holds(task, task.argument))
+                || LEAST_WORDS_SPARED_PER_WORD * task.argumentWords <= resultWords;
+    }
+
+    private OwnTask takeOldest() {
+        OwnTask task = background.first();
+        background.remove(task);
+        return task;
+    }
+
+    /** Lends the oldest tasks. Those that can't be lent go to {@code kept}. */
+    private List<TaskLoan.Call> take(long most, List<OwnTask> kept) {
         List<TaskLoan.Call> calls = new ArrayList<>();
-        for (int words = 0; calls.size() < most && words < TaskLoan.MOST_WORDS && tasks.hasNext(); ) {
-            OwnTask task = tasks.next();
-            if (task.frames == null && task.argumentWords <= TaskLoan.MOST_WORDS) {
-                tasks.remove();
-                lent.put(task.name, task);
-                calls.add(new TaskLoan.Call(task.name, task.function.getName(), task.argument));
+        for (int words = 0; calls.size() < most && words < TaskLoan.MOST_WORDS && !background.isEmpty(); ) {
+            OwnTask task = takeOldest();
+            if (task.execution == null && task.argumentWords <= TaskLoan.MOST_WORDS) {
+                lent.put(task.name(), task);
+                calls.add(new TaskLoan.Call(task.name(), task.function.getName(), requireNonNull(task.argument)));
                 words += task.argumentWords;
+            } else {
+                kept.add(task);
             }
         }
         return calls;

@@ -1,5 +1,8 @@
 package idem.engine.tasks;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
@@ -14,7 +17,6 @@ import idem.verifier.outcome.Route;
 import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Trace;
 import idem.verifier.runtime.Exceptions;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -30,6 +32,11 @@ public final class TaskRunner implements Dispatcher {
 
     private static final int SLICES_PER_STINT = 8;
 
+    /** Tasks are timed together while that many take less than this, since reading the clock costs as much as a brief one. */
+    private static final int MOST_TIMED_TOGETHER = 32;
+
+    private static final long TIMED_TOGETHER_NS = 4_000;
+
     private final LoadedProgram program;
     private final TaskSource queue;
     private final BooleanSupplier sliceOver;
@@ -39,7 +46,14 @@ public final class TaskRunner implements Dispatcher {
     private final boolean roundTrips;
     private final BooleanSupplier yieldTest = this::shouldYield;
     private ContinuationContext strand = ContinuationContext.current();
+    private final WordList words = new WordList();
+    private Execution spare;
+
+    /** An instance of the function that ran last. It captures nothing, so it serves for every call. */
+    private Function<?, ?> function = Function.identity();
+
     private int quantum = 1;
+    private int timedTogether = 1;
     private long lookedNs;
     private long steps;
     private long latestCaller;
@@ -66,6 +80,7 @@ public final class TaskRunner implements Dispatcher {
         this.sliceNs = sliceNs;
         this.roundTrips = roundTrips;
         mostQuantum = pollQuantum;
+        spare = new Execution(program);
     }
 
     /** Counts the times that a task was started or resumed. */
@@ -84,42 +99,91 @@ public final class TaskRunner implements Dispatcher {
         lookedNs = startNs;
         strand = ContinuationContext.beginSlice(yieldTest, quantum);
         try {
-            long endNs = startNs;
-            for (Task task = queue.first(); task != null; ) {
-                long begunNs = endNs;
-                endNs = runAndTime(task, begunNs);
-                Task next = queue.first();
-                if (!task.finished || next == null || next.awaited != task.awaited || sliceOver.getAsBoolean()) {
-                    return;
-                }
-                // Another shard may have an older one, but asking costs more than a few short tasks do.
-                if (next.name.number() > task.name.number() && endNs - startNs > sliceNs / LOOKS_PER_SLICE) {
-                    return;
-                }
-                // The next would probably be cut off, and a task's first suspension costs a look at the whole stack.
-                if ((endNs - startNs) + (endNs - begunNs) > sliceNs) {
-                    return;
-                }
-                task = next;
-            }
+            runFrom(startNs);
         } finally {
             strand.endSlice();
             Activity.enter(null);
         }
     }
 
-    private long runAndTime(Task task, long startNs) {
+    /**
+     * Runs a task in the turn of its caller, which has just been suspended to wait for it, unless it may take long. Its result is
+     * then read while it is in the cache, and is garbage before any collection. If the slice ends first, the task is suspended as
+     * any other is.
+     */
+    public void runIfBrief(OwnTask task) {
+        if (task.run == null || task.execution != null || !queue.costs.areShorterThan(sliceNs / LOOKS_PER_SLICE)) {
+            return;
+        }
+        Activity caller = Activity.currentOrNull();
+        strand = ContinuationContext.current();
+        boolean timed = steps % MOST_TIMED_TOGETHER == 0 || !queue.costs.areShorterThan(TIMED_TOGETHER_NS);
+        long startNs = timed ? nanoClock.getAsLong() : 0;
         int[] reply = run(task);
-        long endNs = nanoClock.getAsLong();
-        task.spentNs += endNs - startNs;
-        task.stintNs += endNs - startNs;
+        if (timed) {
+            charge(task, reply, nanoClock.getAsLong() - startNs);
+        }
         if (reply != null) {
-            queue.finishFirst(reply);
-        } else if (task.awaited && task.stintNs >= SLICES_PER_STINT * sliceNs) {
-            task.stintNs = 0;
+            finish(task, reply);
+        }
+        Activity.enter(caller);
+    }
+
+    private void runFrom(long startNs) {
+        long timedNs = startNs;
+        int untimed = 0;
+        for (Task task = queue.first(), next; task != null; task = next) {
+            int[] reply = run(task);
+            boolean timed = ++untimed >= timedTogether || reply == null || task.execution != null;
+            long tookNs = timed ? nanoClock.getAsLong() - timedNs : 0;
+            if (timed) {
+                charge(task, reply, reply == null ? tookNs : tookNs / untimed);
+                timedTogether = tookNs < TIMED_TOGETHER_NS / 2
+                        ? Math.min(2 * timedTogether, MOST_TIMED_TOGETHER)
+                        : (int) Math.max(1, untimed * TIMED_TOGETHER_NS / 2 / tookNs);
+                timedNs += tookNs;
+                untimed = 0;
+            }
+            if (reply == null) {
+                rotateIfDue(task, tookNs);
+                return;
+            }
+            finish(task, reply);
+            next = queue.first();
+            if (next == null
+                    || next.awaited != task.awaited
+                    || (timed && shouldStop(task, next, timedNs - startNs, tookNs))) {
+                return;
+            }
+        }
+    }
+
+    private boolean shouldStop(Task last, Task next, long elapsedNs, long lastNs) {
+        // Another shard may have an older one, but asking costs more than a few short tasks do.
+        boolean mayBeYounger = next.number() > last.number() && elapsedNs > sliceNs / LOOKS_PER_SLICE;
+        // A task's first suspension costs a look at the whole stack.
+        boolean wouldBeCutOff = elapsedNs + lastNs > sliceNs;
+        return sliceOver.getAsBoolean() || mayBeYounger || wouldBeCutOff;
+    }
+
+    private void charge(Task task, int @Nullable [] reply, long ns) {
+        task.spentNs += ns;
+        if (reply != null) {
+            queue.costs.observe(task.spentNs, task.argumentWords + reply.length);
+        }
+    }
+
+    private void finish(Task task, int[] reply) {
+        task.finish(reply, requireNonNullElse(task.execution, spare).trace);
+    }
+
+    private void rotateIfDue(Task suspended, long ranNs) {
+        Execution execution = requireNonNull(suspended.execution);
+        execution.stintNs += ranNs;
+        if (suspended.awaited && execution.stintNs >= SLICES_PER_STINT * sliceNs) {
+            execution.stintNs = 0;
             queue.rotate();
         }
-        return endNs;
     }
 
     private boolean shouldYield() {
@@ -134,73 +198,90 @@ public final class TaskRunner implements Dispatcher {
     }
 
     /** Returns the words of its reply, or null if it was suspended. */
-    @SuppressWarnings("unchecked") // The compiler matched the argument to the function at the call of Idem.task.
     private int @Nullable [] run(Task task) {
         steps++;
-        latestCaller = task.name.caller();
-        task.program = program;
-        Activity.enter(task);
-        Continuation frames = task.frames;
-        task.frames = null;
+        latestCaller = task.caller();
+        Execution execution = task.execution != null ? task.execution : spare.resetFor(task);
+        Activity.enter(execution);
+        Continuation frames = execution.frames;
+        execution.frames = null;
         Object result = null;
         Throwable failure = null;
         try {
             result = frames != null
                     ? strand.resume(frames, program.resumePoints())
-                    : ((Function<@Nullable Object, ?>) RawFields.allocate(task.function)).apply(takeArgument(task));
+                    : functionOf(task).apply(readArgument(task));
         } catch (Throwable thrown) {
             strand.requireProgramsOwn(thrown);
             failure = thrown;
         }
-        if (!strand.suspending()) {
-            return reply(task, result, failure);
+        if (strand.suspending()) {
+            suspend(task, execution);
+            return null;
         }
-        task.frames = strand.takeContinuation();
+        return reply(task, execution, result, failure);
+    }
+
+    private void suspend(Task task, Execution execution) {
+        execution.frames = strand.takeContinuation();
+        if (task.execution == null) {
+            task.execution = execution;
+            task.begun();
+            spare = new Execution(program);
+        }
         if (roundTrips) {
-            TaskImage.roundTrip(task, program.statics());
+            TaskImage.roundTrip(execution, program.statics());
         }
-        return null;
     }
 
-    private @Nullable Object takeArgument(Task task) {
-        var in = new PlainReader(task.argument, 0);
-        task.argument = Task.NO_WORDS;
+    @SuppressWarnings("unchecked") // The compiler matched the argument to the function at the call of Idem.task.
+    private Function<@Nullable Object, ?> functionOf(Task task) {
+        if (function.getClass() != task.function) {
+            function = (Function<?, ?>) RawFields.allocate(task.function);
+        }
+        return (Function<@Nullable Object, ?>) function;
+    }
+
+    private @Nullable Object readArgument(Task task) {
         strand.pin();
         try {
-            return program.values().read(in);
+            return program.values().read(new PlainReader(requireNonNull(task.argument), 0));
         } finally {
             strand.unpin();
         }
     }
 
-    private int[] reply(Task task, @Nullable Object result, @Nullable Throwable failure) {
-        WordList words;
+    private int[] reply(Task task, Execution execution, @Nullable Object result, @Nullable Throwable failure) {
         strand.pin();
         try {
-            words = failure == null ? encodeResult(task, result) : encodeFailure(task, failure);
+            Throwable thrown = failure != null ? failure : writeResult(result);
+            if (thrown != null) {
+                execution.trace = writeFailure(task, thrown);
+            }
         } finally {
             strand.unpin();
         }
-        return Arrays.copyOf(words.array(), words.size());
+        execution.statics = null;
+        return words.take();
     }
 
+    /** Returns what was thrown, if the result is no value. */
     @SuppressWarnings("NullAway") // A result may be null, whatever its type.
-    private WordList encodeResult(Task task, @Nullable Object result) {
-        var words = new WordList();
+    private @Nullable Throwable writeResult(@Nullable Object result) {
         try {
             program.values().write(Future.of(result), words);
-            return words;
+            return null;
         } catch (Throwable thrown) {
-            return encodeFailure(task, thrown);
+            var _ = words.take();
+            return thrown;
         }
     }
 
-    private WordList encodeFailure(Task task, Throwable thrown) {
+    private Trace writeFailure(Task task, Throwable thrown) {
         RequestFailedException failure = Exceptions.summary(thrown);
-        var words = new WordList();
-        long caller = task.name.caller();
-        task.trace = Trace.of(ThrowSite.ofTask(caller, program.wiredName(caller), task.name.number()), thrown, failure);
-        var _ = program.values().writeFailure(failure, Route.of(task.trace), words);
-        return words;
+        var site = ThrowSite.ofTask(task.caller(), program.wiredName(task.caller()), task.number());
+        Trace trace = Trace.of(site, thrown, failure);
+        var _ = program.values().writeFailure(failure, Route.of(trace), words);
+        return trace;
     }
 }
