@@ -9,12 +9,9 @@ import static idem.engine.calls.Values.INT;
 import static idem.engine.calls.Values.LONG;
 import static idem.engine.calls.Values.SHORT;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import idem.engine.snapshot.ArrayBytes;
 import java.lang.reflect.Array;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -32,11 +29,10 @@ final class Primitives {
             Float.class,
             Double.class);
 
-    /** From this length on, a bulk copy repays the cost of setting it up. */
-    private static final int BULK_BYTES = 64;
+    /** From this size on, a bulk copy repays the cost of setting it up. */
+    private static final int LEAST_BULK_WORDS = 8;
 
-    /** The same for memory segments, which are slow until they are compiled. */
-    private static final int SEGMENT_WORDS = 4096;
+    private static final boolean LOW_BYTE_FIRST = ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
 
     private Primitives() {}
 
@@ -75,15 +71,20 @@ final class Primitives {
         int size = sizeInWords(type, length);
         int at = out.claim(size);
         int[] words = out.array();
+        if (isBulk(type, size) && !hasNaN(array)) {
+            words[at + size - 1] = 0;
+            ArrayBytes.copy(array, 0, words, (long) Integer.BYTES * at, ArrayBytes.size(array));
+        } else {
+            writeElements(array, length, words, at);
+        }
+    }
+
+    private static void writeElements(Object array, int length, int[] words, int at) {
         switch (array) {
             case int[] ints -> System.arraycopy(ints, 0, words, at, length);
             case byte[] bytes -> {
-                int whole = length < BULK_BYTES ? 0 : length >> 2;
-                if (whole > 0) {
-                    asWords(bytes).get(words, at, whole);
-                }
-                Arrays.fill(words, at + whole, at + size, 0);
-                for (int i = whole << 2; i < length; i++) {
+                Arrays.fill(words, at, at + sizeInWords(BYTE, length), 0);
+                for (int i = 0; i < length; i++) {
                     words[at + (i >> 2)] |= (bytes[i] & 0xFF) << (8 * (i & 3));
                 }
             }
@@ -102,10 +103,6 @@ final class Primitives {
                     words[at + i] = chars[i];
                 }
             }
-            case long[] longs when isBulk(size) -> copy(MemorySegment.ofArray(longs), words, at);
-            case float[] floats when isBulk(size) && !hasNaN(floats) -> copy(MemorySegment.ofArray(floats), words, at);
-            case double[] doubles
-            when isBulk(size) && !hasNaN(doubles) -> copy(MemorySegment.ofArray(doubles), words, at);
             case long[] longs -> {
                 for (int i = 0; i < length; i++) {
                     Words.setLong(words, at + 2 * i, longs[i]);
@@ -130,23 +127,25 @@ final class Primitives {
         int size = sizeInWords(type, length);
         int at = in.take(size);
         int[] words = in.array();
-        if (type >= LONG && isBulk(size)) {
-            MemorySegment bytes = bytesOf(words, at, (long) Integer.BYTES * size);
-            return type == LONG
-                    ? bytes.toArray(ValueLayout.JAVA_LONG_UNALIGNED)
-                    : type == FLOAT
-                            ? bytes.toArray(ValueLayout.JAVA_FLOAT)
-                            : bytes.toArray(ValueLayout.JAVA_DOUBLE_UNALIGNED);
+        if (!isBulk(type, size)) {
+            return readElements(type, length, words, at);
         }
+        Object array = switch (type) {
+            case BYTE -> new byte[length];
+            case LONG -> new long[length];
+            case FLOAT -> new float[length];
+            default -> new double[length];
+        };
+        ArrayBytes.copy(words, (long) Integer.BYTES * at, array, 0, ArrayBytes.size(array));
+        return array;
+    }
+
+    private static Object readElements(int type, int length, int[] words, int at) {
         return switch (type) {
             case INT -> Arrays.copyOfRange(words, at, at + length);
             case BYTE -> {
                 byte[] bytes = new byte[length];
-                int whole = length < BULK_BYTES ? 0 : length >> 2;
-                if (whole > 0) {
-                    asWords(bytes).put(words, at, whole);
-                }
-                for (int i = whole << 2; i < length; i++) {
+                for (int i = 0; i < length; i++) {
                     bytes[i] = (byte) (words[at + (i >> 2)] >>> (8 * (i & 3)));
                 }
                 yield bytes;
@@ -197,19 +196,15 @@ final class Primitives {
     }
 
     /** Says whether to copy an array's memory as it is, which holds the low word of a {@code long} first. */
-    private static boolean isBulk(int sizeWords) {
-        return sizeWords >= SEGMENT_WORDS && ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    private static void copy(MemorySegment array, int[] words, int at) {
-        bytesOf(words, at, array.byteSize()).copyFrom(array);
-    }
-
-    private static MemorySegment bytesOf(int[] words, int at, long sizeBytes) {
-        return MemorySegment.ofArray(words).asSlice((long) Integer.BYTES * at, sizeBytes);
+    private static boolean isBulk(int type, int sizeWords) {
+        return sizeWords >= LEAST_BULK_WORDS && (type == BYTE || type >= LONG) && LOW_BYTE_FIRST;
     }
 
     /** All NaNs must become the same words. */
+    private static boolean hasNaN(Object array) {
+        return array instanceof double[] doubles ? hasNaN(doubles) : array instanceof float[] floats && hasNaN(floats);
+    }
+
     private static boolean hasNaN(double[] doubles) {
         for (double element : doubles) {
             if (Double.isNaN(element)) {
@@ -226,10 +221,6 @@ final class Primitives {
             }
         }
         return false;
-    }
-
-    private static IntBuffer asWords(byte[] bytes) {
-        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
     }
 
     private static int sizeInWords(int type, int length) {

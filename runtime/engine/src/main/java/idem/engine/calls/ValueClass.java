@@ -1,9 +1,10 @@
 package idem.engine.calls;
 
+import idem.verifier.heap.RawFields;
+import idem.verifier.heap.Layout;
 import idem.verifier.runtime.Records;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,11 @@ final class ValueClass {
     private final long hash;
 
     // Found on first use, since being an array's element type must not initialize a class. A race only repeats work.
-    private volatile @Nullable Layout layout;
+    private volatile @Nullable Components components;
     private volatile Object @Nullable [] constants;
 
     /** The tags are {@link Primitives#tagOf} each field's type. */
-    private record Layout(Field[] fields, int[] tags, MethodHandle fromArray) {}
+    private record Components(long[] offsets, int[] tags, MethodHandle fromArray) {}
 
     ValueClass(Class<?> type) {
         this.type = type;
@@ -45,30 +46,30 @@ final class ValueClass {
     }
 
     void writeComponents(Object record, Values values, WordWriter out, int depth) {
-        Layout known = layout();
-        for (int i = 0; i < known.fields.length; i++) {
-            Object component;
-            try {
-                component = known.fields[i].get(record);
-            } catch (IllegalAccessException e) {
-                throw new LinkageError("can't read " + known.fields[i], e);
-            }
-            if (known.tags[i] == 0) {
-                values.write(component, out, depth);
-            } else {
-                Primitives.write(known.tags[i], component, out);
+        Components known = components();
+        for (int i = 0; i < known.tags.length; i++) {
+            long offset = known.offsets[i];
+            switch (known.tags[i]) {
+                case Values.BOOLEAN, Values.BYTE -> out.putInt(RawFields.getByte(record, offset));
+                case Values.SHORT -> out.putInt(RawFields.getShort(record, offset));
+                case Values.CHAR -> out.putInt(Short.toUnsignedInt(RawFields.getShort(record, offset)));
+                case Values.INT -> out.putInt(RawFields.getInt(record, offset));
+                case Values.LONG -> out.putLong(RawFields.getLong(record, offset));
+                case Values.FLOAT -> out.putFloat(Float.intBitsToFloat(RawFields.getInt(record, offset)));
+                case Values.DOUBLE -> out.putDouble(Double.longBitsToDouble(RawFields.getLong(record, offset)));
+                default -> values.write(RawFields.getReference(record, offset), out, depth);
             }
         }
     }
 
     Object readRecord(Values values, WordReader in) {
-        Layout known = layout();
-        @Nullable Object[] components = new Object[known.tags.length];
-        for (int i = 0; i < components.length; i++) {
-            components[i] = known.tags[i] == 0 ? values.read(in) : Primitives.read(known.tags[i], in);
+        Components known = components();
+        @Nullable Object[] arguments = new Object[known.tags.length];
+        for (int i = 0; i < arguments.length; i++) {
+            arguments[i] = known.tags[i] == 0 ? values.read(in) : Primitives.read(known.tags[i], in);
         }
         try {
-            return (Object) known.fromArray.invokeExact(components);
+            return (Object) known.fromArray.invokeExact(arguments);
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {
@@ -76,31 +77,26 @@ final class ValueClass {
         }
     }
 
-    private Layout layout() {
-        Layout known = layout;
+    private Components components() {
+        Components known = components;
         if (known == null) {
             known = examine();
-            layout = known;
+            components = known;
         }
         return known;
     }
 
-    private Layout examine() {
-        RecordComponent[] components = type.getRecordComponents();
-        Field[] fields = new Field[components.length];
-        int[] tags = new int[components.length];
-        for (int i = 0; i < fields.length; i++) {
-            try {
-                fields[i] = type.getDeclaredField(components[i].getName());
-            } catch (NoSuchFieldException e) {
-                throw new LinkageError(type.getName() + " has no field for " + components[i], e);
-            }
-            fields[i].setAccessible(true);
-            tags[i] = Primitives.tagOf(fields[i].getType());
+    private Components examine() {
+        RecordComponent[] declared = type.getRecordComponents();
+        long[] offsets = new long[declared.length];
+        int[] tags = new int[declared.length];
+        for (int i = 0; i < tags.length; i++) {
+            offsets[i] = Layout.of(type).offsetOf(declared[i].getName());
+            tags[i] = Primitives.tagOf(declared[i].getType());
         }
         MethodHandle fromArray = Records.rawConstructor(type)
-                .asType(MethodType.genericMethodType(fields.length))
-                .asSpreader(Object[].class, fields.length);
-        return new Layout(fields, tags, fromArray);
+                .asType(MethodType.genericMethodType(tags.length))
+                .asSpreader(Object[].class, tags.length);
+        return new Components(offsets, tags, fromArray);
     }
 }

@@ -70,9 +70,14 @@ public final class Values {
     /** What an array of primitives adds to the tag of their box. */
     private static final int ARRAY_OF = 21;
 
+    private static final int RECENT_CLASSES = 256;
+
     private final ClassNames names;
     private final Map<Class<?>, ValueClass> byClass = new ConcurrentHashMap<>();
     private final Map<Long, ValueClass> byHash = new ConcurrentHashMap<>();
+
+    /** Some of those, by the low bits of their hashes, which need no box. Threads may race to fill it. */
+    private final @Nullable ValueClass[] recentByHash = new ValueClass[RECENT_CLASSES];
 
     /** Describes a program by its loader and the binary names of its classes. */
     public Values(ClassLoader loader, Collection<String> classNames) {
@@ -301,18 +306,22 @@ public final class Values {
     }
 
     private ValueClass writeClass(int tag, Class<?> type, WordWriter out) {
-        ValueClass known = byClass.computeIfAbsent(type, ValueClass::new);
+        ValueClass known = byClass.get(type);
+        if (known == null) {
+            known = byClass.computeIfAbsent(type, ValueClass::new);
+        }
         out.putInt(tag);
         out.putLong(known.hash());
         return known;
     }
 
     private ValueClass readClass(WordReader in) {
-        Long hash = in.getLong();
-        ValueClass known = byHash.get(hash);
-        if (known == null) {
-            known = byClass.computeIfAbsent(names.find(hash), ValueClass::new);
-            byHash.put(hash, known);
+        long hash = in.getLong();
+        int slot = (int) hash & (RECENT_CLASSES - 1);
+        ValueClass known = recentByHash[slot];
+        if (known == null || known.hash() != hash) {
+            known = byHash.computeIfAbsent(hash, _ -> byClass.computeIfAbsent(names.find(hash), ValueClass::new));
+            recentByHash[slot] = known;
         }
         return known;
     }

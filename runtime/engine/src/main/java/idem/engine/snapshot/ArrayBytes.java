@@ -6,7 +6,7 @@ import java.lang.reflect.Array;
 import java.util.Objects;
 
 /** Treats a primitive array of any type as its bytes in memory. Images are thus for machines of one byte order. */
-final class ArrayBytes {
+public final class ArrayBytes {
     private static final MethodHandle COPY =
             RawFields.unsafe("copyMemory", void.class, Object.class, long.class, Object.class, long.class, long.class);
     private static final long NARROW_BASE = baseOffset(byte[].class);
@@ -23,15 +23,15 @@ final class ArrayBytes {
         return array instanceof int[] || array instanceof float[] ? Integer.BYTES : Short.BYTES;
     }
 
-    static long size(Object array) {
+    public static long size(Object array) {
         return (long) Array.getLength(array) * perElement(array);
     }
 
-    static void copy(Object from, long fromBytes, Object to, long toBytes, int length) {
+    public static void copy(Object from, long fromBytes, Object to, long toBytes, long length) {
         Objects.checkFromIndexSize(fromBytes, length, size(from));
         Objects.checkFromIndexSize(toBytes, length, size(to));
         try {
-            COPY.invokeExact(from, base(from) + fromBytes, to, base(to) + toBytes, (long) length);
+            COPY.invokeExact(from, base(from) + fromBytes, to, base(to) + toBytes, length);
         } catch (Throwable e) {
             throw JdkInternals.failed("an array's memory", e);
         }

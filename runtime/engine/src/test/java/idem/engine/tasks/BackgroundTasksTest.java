@@ -26,7 +26,10 @@ class BackgroundTasksTest {
             } else {
                 OwnTask first = background.first();
                 assertThat(first.number())
-                        .isEqualTo(expected.stream().mapToLong(OwnTask::number).min().orElseThrow());
+                        .isEqualTo(expected.stream()
+                                .mapToLong(OwnTask::number)
+                                .min()
+                                .orElseThrow());
                 OwnTask gone = random.nextBoolean() ? first : expected.get(random.nextInt(expected.size()));
                 assertThat(expected.remove(gone)).isTrue();
                 background.remove(gone);
