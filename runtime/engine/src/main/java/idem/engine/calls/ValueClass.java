@@ -1,7 +1,7 @@
 package idem.engine.calls;
 
-import idem.verifier.heap.RawFields;
 import idem.verifier.heap.Layout;
+import idem.verifier.heap.RawFields;
 import idem.verifier.runtime.Records;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;

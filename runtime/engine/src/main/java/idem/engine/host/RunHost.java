@@ -460,6 +460,7 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void fail(String why, Throwable cause) {
+            var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {

@@ -1,12 +1,10 @@
 package idem.engine.plan;
 
 import idem.engine.calls.Protocol;
-import idem.engine.calls.Protocols;
 import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
 import idem.engine.trace.Naming;
-import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
@@ -14,7 +12,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** A run's program as one node has loaded it. It is immutable, and all the node's shards share it. */
 public final class LoadedProgram implements Naming {
     private final Names names;
-    private final List<String> classNames;
+    private final ProgramClasses classes;
     private final int[] shardOf;
     private final int childShards;
     private final int[] firstPack;
     private final int[] lastPack;
-    private final ClassLoader loader;
-    private final StaticObjects statics;
-    private final Protocols protocols;
-    private final ResumePoints resumePoints;
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
 
@@ -44,19 +37,18 @@ public final class LoadedProgram implements Naming {
 
     /** Takes the port for its log, which any worker may call, and which must not block or throw. A replay repeats messages. */
     public LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log) {
+        this(encodedPlan, log, ProgramClasses::new);
+    }
+
+    LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log, Function<Plan, ProgramClasses> classesOf) {
         this.log = log;
         Plan plan = Plan.decode(encodedPlan);
         names = plan.names();
-        classNames = plan.checked().keySet().stream().sorted().toList();
+        classes = classesOf.apply(plan);
         shardOf = plan.shardOf();
         childShards = plan.childShards();
         firstPack = plan.firstPack();
         lastPack = plan.lastPack();
-        loader =
-                new ProgramLoader(new TreeMap<>(plan.runnable()), List.of("idem.engine.frames.", "idem.engine.calls."));
-        statics = StaticObjects.of(new TreeMap<>(plan.checked()), loader);
-        protocols = new Protocols(loader, plan.checked().keySet());
-        resumePoints = new ResumePoints(loader);
         rules = new GraphRules(plan);
     }
 
@@ -122,12 +114,12 @@ public final class LoadedProgram implements Naming {
 
     @Override
     public int numberOf(Class<?> type) {
-        return Math.max(-1, Collections.binarySearch(classNames, type.getName()));
+        return Math.max(-1, Collections.binarySearch(classes.names, type.getName()));
     }
 
     @Override
     public String classNumbered(int number) {
-        return shortName(classNames.get(number));
+        return shortName(classes.names.get(number));
     }
 
     /** Returns a class's name as reports show it. */
@@ -142,8 +134,13 @@ public final class LoadedProgram implements Naming {
                 .toList();
     }
 
+    /** Keeps its classes from later runs. After an error, the JVM may remember for good that it failed to link one. */
+    public void retireClasses() {
+        classes.retire();
+    }
+
     public StaticObjects statics() {
-        return statics;
+        return classes.statics;
     }
 
     public GraphRules rules() {
@@ -151,20 +148,20 @@ public final class LoadedProgram implements Naming {
     }
 
     public Values values() {
-        return protocols.values();
+        return classes.protocols.values();
     }
 
     public ResumePoints resumePoints() {
-        return resumePoints;
+        return classes.resumePoints;
     }
 
     public Protocol protocol(Class<?> type) {
-        return protocols.of(type);
+        return classes.protocols.of(type);
     }
 
     public Class<?> classNamed(String name) {
         try {
-            return Class.forName(name, false, loader);
+            return Class.forName(name, false, classes.loader);
         } catch (ClassNotFoundException e) {
             throw new IllegalStateException("the run's plan lacks the class " + name, e);
         }

@@ -27,7 +27,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
-import idem.engine.plan.LoadedProgram;
+import idem.engine.plan.ProgramCache;
 import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
 
+    private final ProgramCache programs = new ProgramCache();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -207,7 +208,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> new LoadedProgram(code, log));
+                code -> programs.load(code, log));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }

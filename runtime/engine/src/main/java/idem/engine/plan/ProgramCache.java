@@ -1,0 +1,29 @@
+package idem.engine.plan;
+
+import idem.verifier.logs.LogMessage;
+import java.lang.ref.SoftReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the classes of the program that a node loaded last, so that its next run finds them compiled. It keeps only one program,
+ * and only softly, since constants may be large and no run is charged for them. It is thread-safe.
+ */
+public final class ProgramCache {
+    private volatile SoftReference<@Nullable ProgramClasses> latest = new SoftReference<>(null);
+
+    /** As {@link LoadedProgram#LoadedProgram(byte[], Consumer)}. */
+    public LoadedProgram load(byte[] encodedPlan, Consumer<LogMessage> log) {
+        return new LoadedProgram(encodedPlan, log, this::classesOf);
+    }
+
+    private ProgramClasses classesOf(Plan plan) {
+        ProgramClasses kept = latest.get();
+        if (kept != null && kept.canServe(plan)) {
+            return kept;
+        }
+        var classes = new ProgramClasses(plan);
+        latest = new SoftReference<>(classes);
+        return classes;
+    }
+}

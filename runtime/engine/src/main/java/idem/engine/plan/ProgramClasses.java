@@ -1,0 +1,49 @@
+package idem.engine.plan;
+
+import idem.engine.calls.Protocols;
+import idem.engine.frames.ResumePoints;
+import idem.verifier.ProgramLoader;
+import idem.verifier.heap.StaticObjects;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A program's classes, defined and initialized. They hold nothing of a run, since each object has its own copy of the static
+ * state that can change. So runs can share them, as the objects of one run do.
+ */
+final class ProgramClasses {
+    final List<String> names;
+    final ClassLoader loader;
+    final StaticObjects statics;
+    final Protocols protocols;
+    final ResumePoints resumePoints;
+    private final SortedMap<String, byte[]> checked;
+    private final SortedMap<String, byte[]> runnable;
+    private volatile boolean retired;
+
+    ProgramClasses(Plan plan) {
+        checked = new TreeMap<>(plan.checked());
+        runnable = new TreeMap<>(plan.runnable());
+        names = List.copyOf(checked.keySet());
+        loader = new ProgramLoader(runnable, List.of("idem.engine.frames.", "idem.engine.calls."));
+        statics = StaticObjects.of(checked, loader);
+        protocols = new Protocols(loader, names);
+        resumePoints = new ResumePoints(loader);
+    }
+
+    boolean canServe(Plan plan) {
+        return !retired && areSame(checked, plan.checked()) && areSame(runnable, plan.runnable());
+    }
+
+    void retire() {
+        retired = true;
+    }
+
+    private static boolean areSame(Map<String, byte[]> some, Map<String, byte[]> others) {
+        return some.size() == others.size()
+                && some.entrySet().stream().allMatch(each -> Arrays.equals(each.getValue(), others.get(each.getKey())));
+    }
+}
