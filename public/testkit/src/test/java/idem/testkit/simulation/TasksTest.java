@@ -45,7 +45,6 @@ class TasksTest {
     }
 
     @Test
-    @OpenBug(name = "move-drops-work-done-ahead", symptom = LOST, sometimes = true)
     void soDoesOneThatLendsAndTakesShortcuts() {
         aNodeWorksAheadWhileWhatItWaitsForIsStalled(true, true);
     }
@@ -56,7 +55,6 @@ class TasksTest {
     }
 
     @Test
-    @OpenBug(name = "move-drops-work-done-ahead", symptom = LOST, sometimes = true)
     void norOneThatTakesShortcuts() {
         assertLendingDoesNotSlowIt(true);
     }

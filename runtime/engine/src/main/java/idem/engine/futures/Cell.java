@@ -73,8 +73,10 @@ public final class Cell extends NamedFuture<Object> {
     public interface Producer {
         /** Hears that somebody waits for the value, or may do so where this shard can't see it. */
         void hurry();
+    }
 
-        /** Returns the cell of its future, which it makes when first asked. */
+    /** A future that has no cell until it is asked for one. */
+    public interface Lazy {
         Cell cell();
     }
 
@@ -83,9 +85,9 @@ public final class Cell extends NamedFuture<Object> {
         this.table = table;
     }
 
-    /** Returns the cell of a future that a program holds. That of a task may be the task itself. */
+    /** Returns the cell of a future that a program holds. */
     public static Cell of(NamedFuture<?> future) {
-        return future instanceof Cell cell ? cell : ((Producer) future).cell();
+        return future instanceof Cell cell ? cell : ((Lazy) future).cell();
     }
 
     @Override

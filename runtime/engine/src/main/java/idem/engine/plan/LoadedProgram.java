@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import java.util.function.Function;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;

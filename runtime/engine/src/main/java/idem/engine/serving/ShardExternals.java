@@ -33,27 +33,28 @@ record ShardExternals(Population population, Services services, CellWriter held,
 
     @Override
     public void write(Object external, ImageWriter out) {
-        if (external instanceof Stub stub) {
-            var outbox = (Outbox) stub.outlet();
-            outbox.markReferenced();
-            String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
-            new External.Reference(outbox.receiver(), outbox.protocol().type().getName(), childName).write(out);
-        } else if (external instanceof Cell cell) {
-            held.addHeld(cell);
-            new External.Future(cell.caller(), cell.number()).write(out);
-        } else if (external instanceof OwnTask task) {
-            if (task.hasCell()) {
-                held.addHeld(task.cell());
-            } else {
-                held.addHeld(task);
+        switch (external) {
+            case Stub stub -> {
+                var outbox = (Outbox) stub.outlet();
+                outbox.markReferenced();
+                String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
+                new External.Reference(outbox.receiver(), outbox.protocol().type().getName(), childName).write(out);
             }
-            new External.Future(task.caller(), task.number()).write(out);
-        } else if (external instanceof Services.ShardPublisher publisher) {
-            new External.Publisher(publisher.wired().patterns()).write(out);
-        } else {
-            Part part = requireNonNull(parts.partOf(external));
-            new External.Shared(part.source()).write(out);
-            parts.write(part, external, held, out);
+            case Cell cell -> {
+                held.addHeld(cell);
+                new External.Future(cell.caller(), cell.number()).write(out);
+            }
+            case OwnTask task when task.hasCell() -> write(task.cell(), out);
+            case OwnTask task -> {
+                held.addHeld(task);
+                new External.Future(task.caller(), task.number()).write(out);
+            }
+            case Services.ShardPublisher publisher -> new External.Publisher(publisher.wired().patterns()).write(out);
+            default -> {
+                Part part = requireNonNull(parts.partOf(external));
+                new External.Shared(part.source()).write(out);
+                parts.write(part, external, held, out);
+            }
         }
     }
 

@@ -53,10 +53,11 @@ final class Checkpointer {
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
     void takeIfDue(int epoch, boolean isCheckpointDue) {
+        parts.tasks.setMoving(interims.isMoving());
         if (isCheckpointDue) {
             checkpoint(epoch);
         } else if (interims.isDue(
-                slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
+                slices.enteredNs(), replayNs(), parts.tasks.redoneNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
             takeInterim(epoch);
         }
         interims.offerIfOwed(epoch, slices.enteredNs());

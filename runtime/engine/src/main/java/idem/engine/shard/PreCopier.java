@@ -117,6 +117,10 @@ final class PreCopier {
         }
     }
 
+    boolean isMoving() {
+        return moving;
+    }
+
     boolean wantsSuccessor() {
         return wantsSuccessor;
     }
@@ -130,15 +134,16 @@ final class PreCopier {
      * Says whether to take one now.
      *
      * @param replayNs from the committed checkpoint
+     * @param aheadNs the work on tasks whose results only a move's image would hold
      * @param busy whether objects would wait for it
      */
-    boolean isDue(long nowNs, long replayNs, long logBytes, long steps, boolean busy) {
+    boolean isDue(long nowNs, long replayNs, long aheadNs, long logBytes, long steps, boolean busy) {
         if (awaited != null && nowNs - awaited.atNs > PATIENCE_NS) {
             follow(moving ? successor : NOBODY);
         }
         boolean pays = world.tuning().eagerInterims()
                 ? steps != imagedSteps
-                : pays(replayNs - imagedReplayNs, imageBytes + logBytes, busy);
+                : pays(replayNs - imagedReplayNs + (newMove ? aheadNs : 0), imageBytes + logBytes, busy);
         wantsSuccessor = successor == NOBODY && (wantsSuccessor || pays || isDearToFetch());
         return pays && successor != NOBODY && awaited == null;
     }

@@ -73,7 +73,7 @@ final class ChunkReader {
         int place = nextWholePlace();
         Blob blob = holderOf(place);
         int[] ints = new int[(blob.end(place) - blob.start(place)) / Integer.BYTES];
-        ArrayBytes.copy(blob.bytes, blob.start(place), ints, 0, ints.length * Integer.BYTES);
+        ArrayBytes.copy(blob.bytes, blob.start(place), ints, 0, ArrayBytes.size(ints));
         return ints;
     }
 

@@ -32,7 +32,7 @@ public final class SealedInts {
     void copyTo(byte[] target, int offset) {
         int at = offset;
         for (int[] part : parts) {
-            ArrayBytes.copy(part, 0, target, at, part.length * Integer.BYTES);
+            ArrayBytes.copy(part, 0, target, at, ArrayBytes.size(part));
             at += part.length * Integer.BYTES;
         }
     }

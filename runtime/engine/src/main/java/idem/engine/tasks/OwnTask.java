@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A task in its caller's shard, which is also the future that the caller holds. Most are read only by their caller, and never get
  * the {@link Cell} by which a future is found by name, waited for and sent.
  */
-public final class OwnTask extends Task implements Cell.Producer {
+public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
     private static final int[] NO_WORDS = {};
 
     private final TaskQueue queue;

@@ -120,7 +120,7 @@ public final class TaskImage {
                 redoneNs += queue.costOf(task);
             }
         }
-        long mostNs = queue.costs.areLendable() ? MOST_REDONE_NS : MOST_REDONE_ALONE_NS;
+        long mostNs = queue.isMoving ? 0 : queue.costs.areLendable() ? MOST_REDONE_NS : MOST_REDONE_ALONE_NS;
         if (redoneNs > mostNs) {
             redone.sort(OLDEST_FIRST);
         }
@@ -128,6 +128,7 @@ public final class TaskImage {
             redoneNs -= queue.costOf(redone.getLast());
             redone.removeLast().dropArgument();
         }
+        queue.redoneNs = redoneNs;
     }
 
     /** Finds or makes a block for each of the tasks. */

@@ -66,6 +66,12 @@ public final class TaskQueue extends TaskSource {
     private int size;
     private int images;
 
+    /** How long the finished tasks would take that the latest image holds as not begun. */
+    long redoneNs;
+
+    /** Whether images must hold every result. */
+    boolean isMoving;
+
     /** Whether any of the tasks may be without a cell. */
     private boolean anyUnnamed;
 
@@ -143,6 +149,16 @@ public final class TaskQueue extends TaskSource {
     /** Hears whether the shard's objects must wait for a commit. */
     public void setLacksRoom(boolean lacks) {
         lacksRoom = lacks;
+    }
+
+    /** Hears whether the shard is about to move, which would be sure to lose the results that its image lacks. */
+    public void setMoving(boolean moving) {
+        isMoving = moving;
+    }
+
+    /** Estimates the work on finished tasks that a restore from the latest image would do again. */
+    public long redoneNs() {
+        return redoneNs;
     }
 
     public void commit() {
