@@ -1,6 +1,6 @@
 # A move drops the tasks that a shard has run ahead
 
-**This has not been mended.** It costs only time.
+**The work is no longer dropped, but one of the two tests still fails.** It costs only time.
 
 **Found by** an independent review, which saw that `TasksTest` ran without the shortcuts that every real node takes.
 
@@ -10,6 +10,9 @@
 the stall ends. Tasks that could be lent don't count as their shard's load, so the two choices look alike. And a task that finished before anybody waited for it is
 [checkpointed as if it had not begun](../lending-tasks.md#arguments-in-place-of-results), so the new owner computes what was done during the stall again. The moves were seen; that last step is by reading.
 
-**What was tried.** Nothing. The price of a move would have to count those tasks.
+**Fix.** Once a shard is named for a move, its images hold every result, and the work that its last image left out counts towards taking an interim one (`TaskQueue.setMoving`, `PreCopier.isDue`).
 
-**Test.** Every scripted case of `TasksTest` now runs with shortcuts too, at the same limits. Two of them are expected to fail, and the others pass.
+**Test.** Every scripted case of `TasksTest` runs with shortcuts too, at the same limits. `norOneThatTakesShortcuts` now passes. So does the case with shortcuts and no lending, which lost 638 ms without the fix once tasks' timing had changed.
+
+**What is left** is `moving-lender-loses-a-stall`. `soDoesOneThatLendsAndTakesShortcuts` loses 750 to 830 ms, although the new owner was seen to start with 16 finished tasks, and none to do again.
+When the move was named, the stalled run had finished 34 tasks and the calm one 42, and its move took 300 ms against 100. So dropped work was not the only cause. We have not found the rest.

@@ -45,6 +45,7 @@ class TasksTest {
     }
 
     @Test
+    @OpenBug(name = "moving-lender-loses-a-stall", symptom = LOST, sometimes = true)
     void soDoesOneThatLendsAndTakesShortcuts() {
         aNodeWorksAheadWhileWhatItWaitsForIsStalled(true, true);
     }
