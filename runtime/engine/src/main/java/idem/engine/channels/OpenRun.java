@@ -23,6 +23,11 @@ public abstract class OpenRun extends Run {
     /** Whether the run is a merge's index, which gives each request's row and sender. */
     private boolean sorted;
 
+    /** Returns the method of the run that an inbox starts with. */
+    public static int methodOf(Inbox inbox) {
+        return Entry.code(inbox.array()[inbox.cursor()]);
+    }
+
     /** Starts on at most so many requests. Nothing is added to the queue until {@link #close}. */
     protected final void open(Inbox from, int mostRequests) {
         int entry = from.cursor();

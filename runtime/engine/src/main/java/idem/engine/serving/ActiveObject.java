@@ -27,7 +27,6 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     static final long NOBODY = -3;
 
     private static final byte[] NO_MILESTONES = {};
-    private static final long[] NO_COUNTS = {};
 
     final long id;
 
@@ -90,7 +89,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     // The rest is not checkpointed. A restored object is woken, and finds it out again.
 
-    long[] servedByMethod = NO_COUNTS;
+    Cohort cohort = Cohort.NONE;
 
     @Nullable
     Merge merge;
@@ -137,6 +136,11 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     }
 
     @Override
+    protected int slot() {
+        return slot;
+    }
+
+    @Override
     protected Class<?> type() {
         return state != null ? state.getClass() : protocol != null ? protocol.type() : Object.class;
     }
@@ -178,7 +182,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     /** Adds a request, whose arguments are the words from {@code from} up to {@code to}, to its history. */
     void beginRequest(long sender, int method, int[] words, int from, int to) {
-        servedByMethod[method]++;
+        cohort.served[method]++;
         beginRequest(Fold.words(Fold.of(history, (sender << 16) + method), words, from, to));
     }
 

@@ -1,5 +1,7 @@
 package idem.engine.serving;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.calls.PlainReader;
@@ -33,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects of one shard, and the queue of those that may be able to move. */
 public final class Population implements ChannelTable.Receivers {
-    private static final int OBJECTS_ASKED_FOR_PHASE = 4;
-
     private final LoadedProgram program;
     private final ChannelTable channelTable;
     private final SendTable sends;
@@ -43,16 +43,12 @@ public final class Population implements ChannelTable.Receivers {
     private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
     private final Slots<ActiveObject> slots = new Slots<>();
-    private final ArrayDeque<ActiveObject> turns = new ArrayDeque<>();
+    private final TurnQueue turns = new TurnQueue(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], this));
 
-    /**
-     * Children are born newest first, so that a tree of them is walked depth first and only a little of it is alive at
-     * once. Each adds {@link #birth} to the turns, which stands for whichever is newest when it comes up.
-     */
-    private final ArrayDeque<ActiveObject> unborn = new ArrayDeque<>();
+    /** The objects whose last turn left them held back by flow control. */
+    private final Set<ActiveObject> held = new LinkedHashSet<>();
 
-    private final ActiveObject birth = new ActiveObject(ActiveObject.NOBODY, new Inbox[0], this);
-    private final Map<Protocol, long[]> servedByProtocol = new LinkedHashMap<>();
+    private final Map<Protocol, Cohort> cohorts = new LinkedHashMap<>();
 
     /** Counts from before the checkpoint that this shard started from. */
     final Map<String, Long> servedEarlier = new HashMap<>();
@@ -88,9 +84,7 @@ public final class Population implements ChannelTable.Receivers {
         objects.put(child, object);
         object.slot = slots.add(object);
         tracer.woke(object);
-        object.queued = true;
-        unborn.addLast(object);
-        turns.addLast(birth);
+        turns.addUnborn(object);
     }
 
     @Override
@@ -112,7 +106,8 @@ public final class Population implements ChannelTable.Receivers {
     public void wake(int slot) {
         ActiveObject object = slots.get(slot);
         if (object != null) {
-            object.run();
+            tracer.woke(object);
+            turns.addReceiver(object);
         }
     }
 
@@ -141,7 +136,7 @@ public final class Population implements ChannelTable.Receivers {
 
     /** Counts the objects that flow control is holding back. */
     public long held() {
-        return objects.values().stream().filter(object -> object.heldBy != null).count();
+        return held.size();
     }
 
     public long size() {
@@ -153,8 +148,8 @@ public final class Population implements ChannelTable.Receivers {
         for (long earlier : servedEarlier.values()) {
             count += earlier;
         }
-        for (long[] byMethod : servedByProtocol.values()) {
-            for (long each : byMethod) {
+        for (Cohort cohort : cohorts.values()) {
+            for (long each : cohort.served) {
                 count += each;
             }
         }
@@ -176,7 +171,8 @@ public final class Population implements ChannelTable.Receivers {
 
     Map<String, Long> requestsByMethod() {
         Map<String, Long> counts = new TreeMap<>(servedEarlier);
-        servedByProtocol.forEach((protocol, byMethod) -> {
+        cohorts.forEach((protocol, cohort) -> {
+            long[] byMethod = cohort.served;
             for (int method = 0; method < byMethod.length; method++) {
                 if (byMethod[method] > 0) {
                     String name = protocol.type().getSimpleName() + "." + protocol.methodName(method);
@@ -206,7 +202,7 @@ public final class Population implements ChannelTable.Receivers {
     void giveType(ActiveObject object, String type) {
         Protocol protocol = program.protocol(program.classNamed(type));
         object.protocol = protocol;
-        object.servedByMethod = servedByProtocol.computeIfAbsent(protocol, _ -> new long[protocol.methods()]);
+        object.cohort = cohorts.computeIfAbsent(protocol, _ -> new Cohort(protocol.methods()));
         object.merge = protocol.merged() && object.inboxes.length > 0
                 ? new Merge(channelTable, object.id, object.inboxes, protocol)
                 : null;
@@ -222,62 +218,42 @@ public final class Population implements ChannelTable.Receivers {
         }
     }
 
-    /** Hears that a child's turn has ended between two requests, and that what it wrote has been passed on. */
-    void rested(ActiveObject child) {
+    /** Hears that an object's turn has ended, and that what it wrote has been passed on. */
+    void endTurn(ActiveObject object, boolean wasHeld) {
+        turns.endTurn();
+        if (object.heldBy != null) {
+            held.add(object);
+        } else if (wasHeld) {
+            held.remove(object);
+        }
+        if (ObjectIds.isChild(object.id) && object.suspended == null) {
+            rested(object);
+        }
+    }
+
+    private void rested(ActiveObject child) {
         childMemory.rested(child);
         if (child.released && !isAlive(child.id)) {
+            held.remove(child);
             sweeper.retired(child.id, child.children);
         }
     }
 
     void wake(ActiveObject object) {
-        if (!object.queued) {
-            object.queued = true;
-            turns.addLast(object);
-        }
+        turns.add(object);
     }
 
-    /** Queues an object whose slice has ended. One that had only part of the slice carries on in the next. */
-    void interrupt(ActiveObject object, boolean shortChanged) {
-        if (shortChanged && !object.queued) {
-            object.queued = true;
-            turns.addFirst(object);
-        }
-        wake(object);
-    }
-
-    /** Objects take their turns a phase at a time, so those at the two ends of the queue stand for the rest. */
+    /** Names the earliest future that the waiting objects' next requests carry, if that is known. */
     public @Nullable FutureName phase() {
-        return earliest(turns.descendingIterator(), earliest(turns.iterator(), null));
+        return turns.phase();
     }
 
-    private static @Nullable FutureName earliest(Iterator<ActiveObject> objects, @Nullable FutureName soFar) {
-        FutureName earliest = soFar;
-        for (int i = 0; i < OBJECTS_ASKED_FOR_PHASE && objects.hasNext(); i++) {
-            Inbox[] inboxes = objects.next().inboxes;
-            FutureName phase = inboxes.length == 0 ? null : inboxes[0].phase();
-            if (phase != null && (earliest == null || phase.isBefore(earliest))) {
-                earliest = phase;
-            }
-        }
-        return earliest;
+    TurnQueue turns() {
+        return turns;
     }
 
-    boolean isNextOfOtherType(ActiveObject object) {
-        ActiveObject next = turns.peekFirst();
-        return next != null && next.type() != object.type();
-    }
-
-    @Nullable
-    ActiveObject nextTurn() {
-        ActiveObject object = turns.pollFirst();
-        if (object != null && object.id == birth.id) {
-            object = unborn.removeLast();
-        }
-        if (object != null) {
-            object.queued = false;
-        }
-        return object;
+    Set<ActiveObject> heldObjects() {
+        return held;
     }
 
     @Nullable

@@ -38,7 +38,7 @@ final class RunServer extends OpenRun {
             failure = thrown;
         }
         served = (int) (receiver.served - before);
-        receiver.servedByMethod[method()] += served;
+        receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
         close(served);
         return failure;

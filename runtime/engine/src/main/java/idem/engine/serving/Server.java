@@ -1,5 +1,6 @@
 package idem.engine.serving;
 
+import idem.engine.channels.OpenRun;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.RequestFailedException;
@@ -42,12 +43,17 @@ import org.jspecify.annotations.Nullable;
 public final class Server {
     private static final long REPLY = -2;
     private static final long BIRTH = -4;
-    private static final int STEPS_BETWEEN_CLOCKS = 32;
+
+    /** What is spent between two looks at the clock. The briefest request costs one, and a step that may be of any length far more. */
+    private static final int FUEL_PER_LOOK = Cohort.MOST_REQUESTS_PER_LOOK;
+
+    private static final int FUEL_PER_STEP = FUEL_PER_LOOK / Cohort.LEAST_REQUESTS_PER_LOOK;
 
     /** In one slice, since two classes may take turns at every request. */
     private static final int LOOKS_BETWEEN_CLASSES = 16;
 
     private final Population population;
+    private final TurnQueue turns;
     private final ChannelTable channelTable;
     private final SendTable sends;
     private final Services services;
@@ -65,6 +71,7 @@ public final class Server {
     private long steps;
     private long firstStepOfSlice;
     private int looksLeft;
+    private int fuel = FUEL_PER_LOOK;
     private boolean outOfTime;
 
     /**
@@ -79,6 +86,7 @@ public final class Server {
         this.services = services;
         this.tasks = tasks;
         this.sliceOver = sliceOver;
+        turns = population.turns();
         channelTable = population.post();
         sends = population.sends();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
@@ -99,17 +107,16 @@ public final class Server {
         try {
             Activity.enter(services);
             while (!outOfTime) {
-                ActiveObject object = population.nextTurn();
+                ActiveObject object = turns.beginTurn();
                 if (object == null) {
                     break;
                 }
+                boolean wasHeld = object.heldBy != null;
                 services.enter(object);
                 sends.beginTurn(object, object.id);
                 turn(object);
                 sends.endTurn();
-                if (ObjectIds.isChild(object.id) && object.suspended == null) {
-                    population.rested(object);
-                }
+                population.endTurn(object, wasHeld);
                 lookIfClassMayChange(object);
             }
         } finally {
@@ -120,7 +127,8 @@ public final class Server {
 
     /** The trace puts the time since the last look at the clock down to the latest object, which must be of the right class. */
     private void lookIfClassMayChange(ActiveObject object) {
-        if (looksLeft > 0 && population.isNextOfOtherType(object)) {
+        ActiveObject next = looksLeft > 0 ? turns.peek() : null;
+        if (next != null && next.type() != object.type()) {
             looksLeft--;
             population.tracer().sample();
         }
@@ -146,7 +154,7 @@ public final class Server {
                 return;
             }
             if (outOfTime) {
-                population.interrupt(object, firstStep > firstStepOfSlice);
+                turns.addInterrupted(object, firstStep > firstStepOfSlice);
                 return;
             }
             if (object.spool != null) {
@@ -171,9 +179,28 @@ public final class Server {
     }
 
     private void countStep() {
-        if (++steps % STEPS_BETWEEN_CLOCKS == 0) {
-            outOfTime |= sliceOver.getAsBoolean();
+        steps++;
+        fuel -= FUEL_PER_STEP;
+        if (fuel <= 0) {
+            lookAtClock();
         }
+    }
+
+    /** Counts all but the last of the requests that {@link #runs} has just served. */
+    private void countRun(Cohort cohort) {
+        steps += runs.served - 1;
+        fuel -= (runs.served - 1) * FUEL_PER_LOOK / cohort.requestsPerLook(runs.method());
+        if (fuel <= FUEL_PER_STEP) {
+            long lookedNs = population.tracer().lookedNs();
+            lookAtClock();
+            fuel += FUEL_PER_STEP;
+            cohort.observe(runs.method(), runs.served, population.tracer().lookedNs() - lookedNs);
+        }
+    }
+
+    private void lookAtClock() {
+        fuel = FUEL_PER_LOOK;
+        outOfTime |= sliceOver.getAsBoolean();
     }
 
     private static boolean mayGoOn(ActiveObject object) {
@@ -206,11 +233,9 @@ public final class Server {
             return object.heldBy != null;
         }
         // An object that named this sender must be asked again after one request.
-        int most = object.chosen == ActiveObject.NOT_CHOSEN
-                ? STEPS_BETWEEN_CLOCKS - (int) (steps % STEPS_BETWEEN_CLOCKS)
-                : 1;
+        boolean onlyOne = object.chosen != ActiveObject.NOT_CHOSEN;
         object.chosen = ActiveObject.NOT_CHOSEN;
-        serve(object, requireNonNull(inbox), most);
+        serve(object, requireNonNull(inbox), onlyOne);
         return true;
     }
 
@@ -223,15 +248,18 @@ public final class Server {
     }
 
     /** Serves the first request, or more if it is in a run. All but the last are counted as steps. */
-    private void serve(ActiveObject object, Inbox inbox, int mostRequests) {
+    private void serve(ActiveObject object, Inbox inbox, boolean onlyOne) {
         if (!inbox.startsWithRun()) {
             serveEntry(object, inbox);
             return;
         }
-        Throwable failure = runs.serve(object, inbox, mostRequests, strand);
-        steps += runs.served - 1;
+        int most = onlyOne ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
+        Throwable failure = runs.serve(object, inbox, most, strand);
         if (failure != null || strand.suspending()) {
             conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
+        }
+        if (runs.served > 1) {
+            countRun(object.cohort);
         }
     }
 
@@ -267,7 +295,7 @@ public final class Server {
                 return false;
             }
             object.suspended = request.served();
-            serve(object, requireNonNull(inbox), 1);
+            serve(object, requireNonNull(inbox), true);
             return true;
         }
         if (object.awaitedTask != null) {
@@ -318,7 +346,7 @@ public final class Server {
         Suspended beneath = object.suspended;
         object.suspended = null;
         services.shortcut = null;
-        strand.interpose(() -> serve(object, inbox, 1));
+        strand.interpose(() -> serve(object, inbox, true));
         services.shortcut = shortcut;
         onTop = object.suspended;
         object.suspended = beneath;

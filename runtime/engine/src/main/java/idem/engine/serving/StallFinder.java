@@ -43,8 +43,8 @@ public final class StallFinder {
 
     public void commit() {
         Set<Long> longHeld = new HashSet<>();
-        for (ActiveObject object : population.objects()) {
-            if (object.heldBy != null && ++object.commitsHeld >= COMMITS_BEFORE_INQUIRY) {
+        for (ActiveObject object : population.heldObjects()) {
+            if (++object.commitsHeld >= COMMITS_BEFORE_INQUIRY) {
                 longHeld.add(object.id);
             }
         }

@@ -4,9 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An active object, as a {@link Tracer} sees it. */
 public abstract class Traced {
-    /** What last woke it, or null if it has not had to wait since its shard was born. */
-    @Nullable
-    Cause cause;
+    /** Returns a small number that no other object of its shard has now. */
+    protected abstract int slot();
 
     protected abstract long id();
 

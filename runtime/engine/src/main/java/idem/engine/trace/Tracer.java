@@ -1,5 +1,6 @@
 package idem.engine.trace;
 
+import java.util.Arrays;
 import static idem.engine.trace.RunClock.NS_PER_US;
 
 import java.util.function.Supplier;
@@ -17,6 +18,12 @@ public final class Tracer {
     private final Supplier<@Nullable Traced> latest;
     private final TimeSheet sheet;
     private final Cause born;
+
+    /**
+     * By slot, what last woke each object, or null if it has not had to wait since the shard was born. In a field of the object, each
+     * would dirty a card of its own for the garbage collector.
+     */
+    private @Nullable Cause[] causes = {};
 
     /** What is being taken in, if it has a chain. It becomes a cause only if it wakes somebody. */
     private @Nullable Arrival arrival;
@@ -68,11 +75,10 @@ public final class Tracer {
     }
 
     /** Hears that what an object waited for has come. */
-    @SuppressWarnings("ReferenceEquality") // Storing the same cause again would give the garbage collector work.
     public void woke(Traced object) {
         Cause now = current();
-        if (now != null && now != object.cause) {
-            object.cause = now;
+        if (now != null) {
+            setCause(object, now);
             now.waiter = now.waiter == null ? object : now.waiter;
         }
     }
@@ -106,15 +112,25 @@ public final class Tracer {
         Traced publisher = latest.get();
         Chain chain = untilNow(causeOf(publisher));
         if (publisher != null) {
-            publisher.cause = new Cause(sheet, null);
-            publisher.cause.waiter = publisher;
-            publisher.cause.chain = new Chain(WaitKind.UNTRACED, Span.NO_NODE, chain.endUs());
+            var next = new Cause(sheet, null);
+            next.waiter = publisher;
+            next.chain = new Chain(WaitKind.UNTRACED, Span.NO_NODE, chain.endUs());
+            setCause(publisher, next);
         }
         return chain.endAt(name, naming);
     }
 
     private Cause causeOf(@Nullable Traced object) {
-        return object == null || object.cause == null ? born : object.cause;
+        Cause cause = object == null || object.slot() >= causes.length ? null : causes[object.slot()];
+        return cause == null ? born : cause;
+    }
+
+    private void setCause(Traced object, Cause cause) {
+        int slot = object.slot();
+        if (slot >= causes.length) {
+            causes = Arrays.copyOf(causes, 2 * slot + 1);
+        }
+        causes[slot] = cause;
     }
 
     private Chain untilNow(Cause cause) {
