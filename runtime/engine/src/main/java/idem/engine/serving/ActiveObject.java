@@ -1,5 +1,6 @@
 package idem.engine.serving;
 
+import static java.util.Objects.requireNonNull;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Caller;
@@ -32,6 +33,9 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     /** Its number in its shard. */
     int slot;
+
+    @Nullable
+    ObjectGroup group;
 
     private final Population population;
     final Tracker tracker = new Tracker();
@@ -114,6 +118,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     long weighedBytes;
 
     boolean queued;
+    boolean retired;
 
     /** Whether it must stop serving a run after this request. */
     boolean interrupted;
@@ -165,6 +170,11 @@ final class ActiveObject extends Traced implements Caller, Runnable {
             spool = new Spool(population.sends(), id);
         }
         return spool;
+    }
+
+    /** Notes that the next checkpoint must read it. */
+    void touch() {
+        requireNonNull(group).touch();
     }
 
     /** Hears that its code has stopped running, and says whether it has spooled requests to send. */

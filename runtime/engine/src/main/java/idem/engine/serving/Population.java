@@ -1,5 +1,7 @@
 package idem.engine.serving;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import static java.util.Objects.requireNonNull;
@@ -43,6 +45,7 @@ public final class Population implements ChannelTable.Receivers {
     private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
     private final Slots<ActiveObject> slots = new Slots<>();
+    private final List<ObjectGroup> groups = new ArrayList<>();
     private final TurnQueue turns = new TurnQueue(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], this));
 
     /** The objects whose last turn left them held back by flow control. */
@@ -81,8 +84,7 @@ public final class Population implements ChannelTable.Receivers {
     public void conceive(long child, Inbox fromParent) {
         childMemory.conceived();
         var object = new ActiveObject(child, new Inbox[] {fromParent}, this);
-        objects.put(child, object);
-        object.slot = slots.add(object);
+        enrol(object);
         tracer.woke(object);
         turns.addUnborn(object);
     }
@@ -92,6 +94,7 @@ public final class Population implements ChannelTable.Receivers {
         ActiveObject object = objects.get(child);
         if (object != null) {
             object.released = true;
+            object.touch();
             wake(object);
         }
     }
@@ -190,13 +193,21 @@ public final class Population implements ChannelTable.Receivers {
             inboxes[i] = channelTable.inbox(Channel.requests(senders[i], id));
         }
         var object = new ActiveObject(id, inboxes, this);
-        objects.put(id, object);
-        object.slot = slots.add(object);
+        enrol(object);
         wake(object);
         object.name = program.isWired(id) ? program.nameOf(id) : "";
         object.fromWiring = channelTable.existingInbox(Channel.requests(ObjectIds.WIRING, id));
         object.fromSelf = channelTable.existingInbox(Channel.requests(id, id));
         return object;
+    }
+
+    private void enrol(ActiveObject object) {
+        objects.put(object.id, object);
+        object.slot = slots.add(object);
+        if (groups.isEmpty() || !groups.getLast().hasRoomFor(1)) {
+            groups.add(new ObjectGroup());
+        }
+        groups.getLast().add(object);
     }
 
     void giveType(ActiveObject object, String type) {
@@ -214,13 +225,17 @@ public final class Population implements ChannelTable.Receivers {
             retired = retired.plus(Children.of(child.id, child.served, child.history));
             channelTable.drop(child.inboxes[0]);
             slots.remove(child.slot);
+            child.retired = true;
             child.state = null;
+            child.statics = null;
+            child.tracker.clear();
         }
     }
 
     /** Hears that an object's turn has ended, and that what it wrote has been passed on. */
     void endTurn(ActiveObject object, boolean wasHeld) {
         turns.endTurn();
+        object.touch();
         if (object.heldBy != null) {
             held.add(object);
         } else if (wasHeld) {
@@ -259,6 +274,12 @@ public final class Population implements ChannelTable.Receivers {
     @Nullable
     ActiveObject find(long id) {
         return objects.get(id);
+    }
+
+    /** Lists all its objects by group, in the order in which they came. */
+    List<ObjectGroup> groups() {
+        ObjectGroup.compact(groups);
+        return groups;
     }
 
     Collection<ActiveObject> objects() {

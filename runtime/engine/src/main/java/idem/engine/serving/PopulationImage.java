@@ -1,5 +1,8 @@
 package idem.engine.serving;
 
+import static java.util.function.Predicate.not;
+import idem.engine.snapshot.Section;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.channels.Spool;
@@ -16,11 +19,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A shard's objects in its checkpoint. */
+/**
+ * A shard's objects in its checkpoint.
+ *
+ * <pre>
+ * totals | count | count x group
+ * group = whether it is a section | count | count x (id, senders, counters, spool, heap)
+ * </pre>
+ */
 public final class PopulationImage {
     private static final Suspended.Reason[] REASONS = Suspended.Reason.values();
     private static final RecordCodec<Thrown> THROWN = RecordCodec.of(Thrown.class);
     private static final RecordCodec<Traces> TRACES = RecordCodec.of(Traces.class);
+
+    /** The most that an idle group may keep for later images, which is about what the engine's own records of it take. */
+    private static final int MOST_KEPT_BYTES = 256 << 10;
 
     private PopulationImage() {}
 
@@ -37,13 +50,10 @@ public final class PopulationImage {
             out.writeLong(count);
         });
         var externals = new ShardExternals(population, services, held);
-        out.writeInt(population.objects().size());
-        for (ActiveObject object : population.objects()) {
-            out.writeLong(object.id);
-            out.writeLongs(senders(object));
-            writeCounters(object, out);
-            Spool.write(object.spool, held, out);
-            writeHeap(object, externals, out);
+        List<ObjectGroup> groups = population.groups();
+        out.writeInt(groups.size());
+        for (ObjectGroup group : groups) {
+            writeGroup(group, externals, out);
         }
     }
 
@@ -56,6 +66,51 @@ public final class PopulationImage {
             population.servedEarlier.put(in.readString(), in.readLong());
         }
         var externals = new ShardExternals(population, services, CellWriter.forMessage());
+        for (int left = in.readInt(); left > 0; left--) {
+            if (in.readBoolean()) {
+                in.readSection(() -> readMembers(population, services, externals, in));
+            } else {
+                readMembers(population, services, externals, in);
+            }
+        }
+    }
+
+    private static void writeGroup(ObjectGroup group, ShardExternals externals, ImageWriter out) {
+        out.writeBoolean(!group.changed);
+        if (group.changed) {
+            writeMembers(group, externals, externals.held(), out);
+            group.changed = false;
+        } else if (group.written != null) {
+            out.repeat(group.written.section());
+            group.written.externals().forEach(externals::hold);
+        } else {
+            var noted = new NotedExternals(externals, new ArrayList<>());
+            Section section = out.writeSection(() -> writeMembers(group, noted, externals.held(), out));
+            if (section.keptBytes() <= MOST_KEPT_BYTES && mayRepeat(group, noted.written)) {
+                noted.written.removeIf(not(ShardExternals::needsHolding));
+                group.written = new ObjectGroup.Written(section, List.copyOf(noted.written));
+            }
+        }
+    }
+
+    /** How a shared part is written depends on the rest of the image. Pages and spools keep their own account of what is stored. */
+    private static boolean mayRepeat(ObjectGroup group, List<Object> externals) {
+        return externals.stream().allMatch(external -> ObjectHeap.isExternal(external.getClass()))
+                && group.members.stream().noneMatch(object -> object.spool != null || object.tracker.isPaged());
+    }
+
+    private static void writeMembers(ObjectGroup group, Externals externals, CellWriter held, ImageWriter out) {
+        out.writeInt(group.members.size());
+        for (ActiveObject object : group.members) {
+            out.writeLong(object.id);
+            out.writeLongs(senders(object));
+            writeCounters(object, out);
+            Spool.write(object.spool, held, out);
+            writeHeap(object, externals, out);
+        }
+    }
+
+    private static void readMembers(Population population, Services services, Externals externals, ImageReader in) {
         for (int left = in.readInt(); left > 0; left--) {
             ActiveObject object = population.add(in.readLong(), in.readLongs());
             services.enter(object);
@@ -147,6 +202,35 @@ public final class PopulationImage {
                     REASONS[in.readInt()],
                     in.readLong(),
                     object.suspended);
+        }
+    }
+
+    /** Lists the externals that are written. */
+    private record NotedExternals(Externals externals, List<Object> written) implements Externals {
+        @Override
+        public boolean isExternal(Class<?> type) {
+            return externals.isExternal(type);
+        }
+
+        @Override
+        public void write(Object external, ImageWriter out) {
+            written.add(external);
+            externals.write(external, out);
+        }
+
+        @Override
+        public Object read(ImageReader in) {
+            return externals.read(in);
+        }
+
+        @Override
+        public boolean isShared(Object object) {
+            return externals.isShared(object);
+        }
+
+        @Override
+        public long heldBytes(Object object) {
+            return externals.heldBytes(object);
         }
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.serving;
 
+import idem.api.spi.NamedFuture;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.calls.SharedParts.Part;
@@ -33,22 +34,14 @@ record ShardExternals(Population population, Services services, CellWriter held,
 
     @Override
     public void write(Object external, ImageWriter out) {
+        hold(external);
         switch (external) {
             case Stub stub -> {
                 var outbox = (Outbox) stub.outlet();
-                outbox.markReferenced();
                 String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
                 new External.Reference(outbox.receiver(), outbox.protocol().type().getName(), childName).write(out);
             }
-            case Cell cell -> {
-                held.addHeld(cell);
-                new External.Future(cell.caller(), cell.number()).write(out);
-            }
-            case OwnTask task when task.hasCell() -> write(task.cell(), out);
-            case OwnTask task -> {
-                held.addHeld(task);
-                new External.Future(task.caller(), task.number()).write(out);
-            }
+            case NamedFuture<?> future -> new External.Future(future.caller(), future.number()).write(out);
             case Services.ShardPublisher publisher -> new External.Publisher(publisher.wired().patterns()).write(out);
             default -> {
                 Part part = requireNonNull(parts.partOf(external));
@@ -56,6 +49,22 @@ record ShardExternals(Population population, Services services, CellWriter held,
                 parts.write(part, external, held, out);
             }
         }
+    }
+
+    /** Tells the rest of the image that an object holds this. The commit collects the children and futures that none does. */
+    void hold(Object external) {
+        switch (external) {
+            case Stub stub -> ((Outbox) stub.outlet()).markReferenced();
+            case Cell cell -> held.addHeld(cell);
+            case OwnTask task when task.hasCell() -> held.addHeld(task.cell());
+            case OwnTask task -> held.addHeld(task);
+            default -> {}
+        }
+    }
+
+    /** Says whether {@link #hold} matters for an external. A wired object is never collected. */
+    static boolean needsHolding(Object external) {
+        return !(external instanceof Stub stub) || ObjectIds.isChild(stub.outlet().receiver());
     }
 
     @Override

@@ -29,6 +29,13 @@ final class Chunk {
         this.length = length;
     }
 
+    /** Returns the same bytes, for another image to place. */
+    Chunk again() {
+        var chunk = new Chunk(name, source, offsetBytes, length);
+        chunk.queued = queued;
+        return chunk;
+    }
+
     void copyTo(byte[] target, int offset) {
         if (source instanceof SealedInts ints) {
             ints.copyTo(target, offset);

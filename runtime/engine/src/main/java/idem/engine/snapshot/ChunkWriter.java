@@ -1,5 +1,6 @@
 package idem.engine.snapshot;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -22,12 +23,19 @@ final class ChunkWriter {
 
     private final ImageChain previous;
     private final Map<ChunkName, Chunk> distinct = new LinkedHashMap<>();
+
+    /** Each keeps its own source, since a {@link Section} may outlast the array in which those bytes were first met. */
+    private final List<Chunk> duplicates = new ArrayList<>();
+
     private final List<Chunk> stream = new ArrayList<>();
     private final List<@Nullable Chunk> arrays = new ArrayList<>();
     private byte[] window = new byte[0];
     private int lastFoundAge;
     private long heapBytes;
     private long waitingBytes;
+
+    /** How much had been added at some moment. */
+    record Position(int streamChunks, int arrayChunks, long heapBytes, long waitingBytes) {}
 
     ChunkWriter(ImageChain previous) {
         this.previous = previous;
@@ -37,8 +45,7 @@ final class ChunkWriter {
     void addStream(byte[] bytes, int length) {
         heapBytes += (long) HEAP_BYTES_PER_STREAM_BYTE * length;
         ChunkName name = ChunkName.of(bytes, 0, length);
-        Chunk chunk = distinct.get(name);
-        stream.add(chunk != null ? chunk : admit(new Chunk(name, Arrays.copyOf(bytes, length), 0, length)));
+        stream.add(admit(new Chunk(name, Arrays.copyOf(bytes, length), 0, length)));
     }
 
     /** Appends part of a primitive array, which must not change before {@link #finish}. */
@@ -56,15 +63,13 @@ final class ChunkWriter {
                 length -= TRIM_BYTES;
             }
             ChunkName name = ChunkName.of(window, 0, length);
-            Chunk chunk = distinct.get(name);
-            chunk = chunk != null ? chunk : admit(new Chunk(name, array, fromBytes + done, length));
-            arrays.add(chunk);
+            arrays.add(admit(new Chunk(name, array, fromBytes + done, length)));
         }
     }
 
     void addSealed(Sealed sealed) {
         waitingBytes += (long) HEAP_BYTES_PER_SEALED_BYTE * sealed.bytes().length;
-        addWhole(sealed.name, sealed.bytes(), sealed.bytes().length).queued = true;
+        addWhole(sealed.name, sealed.bytes(), sealed.bytes().length, true);
     }
 
     void addSealed(SealedInts ints) {
@@ -74,17 +79,38 @@ final class ChunkWriter {
             ints.copyTo(window, 0);
             ints.name = ChunkName.of(window, 0, ints.lengthBytes);
         }
-        addWhole(ints.name, ints, ints.lengthBytes).queued = true;
+        addWhole(ints.name, ints, ints.lengthBytes, true);
     }
 
     /** Appends sealed bytes that may last for good. */
     void addBlock(Sealed block) {
         heapBytes += block.bytes().length;
-        addWhole(block.name, block.bytes(), block.bytes().length);
+        addWhole(block.name, block.bytes(), block.bytes().length, false);
     }
 
     void expectHeap(long bytes) {
         heapBytes += bytes;
+    }
+
+    Position position() {
+        return new Position(stream.size(), arrays.size(), heapBytes, waitingBytes);
+    }
+
+    Section since(Position start) {
+        return new Section(
+                List.copyOf(stream.subList(start.streamChunks, stream.size())),
+                new ArrayList<>(arrays.subList(start.arrayChunks, arrays.size())),
+                heapBytes - start.heapBytes,
+                waitingBytes - start.waitingBytes);
+    }
+
+    void repeat(Section section) {
+        section.stream.forEach(chunk -> stream.add(admit(chunk.again())));
+        for (Chunk chunk : section.arrays) {
+            arrays.add(chunk == null ? null : admit(chunk.again()));
+        }
+        heapBytes += section.heapBytes;
+        waitingBytes += section.waitingBytes;
     }
 
     Image finish() {
@@ -108,6 +134,11 @@ final class ChunkWriter {
                 place(chunk, 0, fresh);
             }
         }
+        for (Chunk duplicate : duplicates) {
+            Chunk first = requireNonNull(distinct.get(duplicate.name));
+            duplicate.age = first.age;
+            duplicate.number = first.number;
+        }
         List<BlobIndex> chain = Image.select(previous.oldestFirst(), plan.kept());
         Blob apart = plan.apart() ? Blob.assemble(survivors, ImageChain.EMPTY, List.of(), List.of()) : null;
         if (apart != null) {
@@ -130,11 +161,10 @@ final class ChunkWriter {
         }
     }
 
-    private Chunk addWhole(ChunkName name, Object source, int length) {
-        Chunk chunk = distinct.get(name);
-        chunk = chunk != null ? chunk : admit(new Chunk(name, source, 0, length));
-        arrays.add(chunk);
-        return chunk;
+    private void addWhole(ChunkName name, Object source, int length, boolean queued) {
+        var chunk = new Chunk(name, source, 0, length);
+        chunk.queued = queued;
+        arrays.add(admit(chunk));
     }
 
     private static void place(Chunk chunk, int age, List<Chunk> blob) {
@@ -145,7 +175,12 @@ final class ChunkWriter {
 
     /** Looks first where the last chunk was, then in newer blobs: an array tends to be filled from start to end. */
     private Chunk admit(Chunk chunk) {
-        distinct.put(chunk.name, chunk);
+        Chunk first = distinct.putIfAbsent(chunk.name, chunk);
+        if (first != null) {
+            first.queued |= chunk.queued;
+            duplicates.add(chunk);
+            return chunk;
+        }
         for (int tried = 0; tried < previous.length(); tried++) {
             int age = Math.floorMod(lastFoundAge - 1 - tried, previous.length()) + 1;
             chunk.number = previous.aged(age).numberOf(chunk.name);

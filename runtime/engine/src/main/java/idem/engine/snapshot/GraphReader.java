@@ -69,6 +69,12 @@ final class GraphReader {
         return root;
     }
 
+    /** Follows {@link GraphWriter#forgetClasses}. */
+    void forgetClasses() {
+        classes.clear();
+        anyConstants = false;
+    }
+
     /** Says whether the writer gave the last graph up, so that what was read of it is of no use. */
     boolean wasAbandoned() {
         return abandoned;

@@ -70,6 +70,15 @@ final class GraphWriter {
         bodiless.clear();
     }
 
+    /** Has each class named in full when it is next met. */
+    void forgetClasses() {
+        if (classesWritten > 0) {
+            classes.values().forEach(type -> type.number = -1);
+        }
+        classesWritten = 0;
+        anyConstants = false;
+    }
+
     boolean wasAbandoned() {
         return referencesLeft < 0;
     }

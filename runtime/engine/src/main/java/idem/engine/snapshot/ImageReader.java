@@ -129,4 +129,16 @@ public final class ImageReader {
         tracker.graph = new PagedGraph(statics, paging);
         return tracker.graph.read(externals, this, in);
     }
+
+    /** Has {@code content} read a {@link Section}. */
+    public void readSection(Runnable content) {
+        forgetNames();
+        content.run();
+        forgetNames();
+    }
+
+    private void forgetNames() {
+        symbols.clear();
+        graphs.forgetClasses();
+    }
 }

@@ -141,8 +141,27 @@ public final class ImageWriter {
         }
     }
 
+    /** Has {@code content} write a section, which {@link ImageReader#readSection} reads. Sections don't nest. */
+    public Section writeSection(Runnable content) {
+        ChunkWriter.Position start = cut().position();
+        content.run();
+        return cut().since(start);
+    }
+
+    /** Writes again what an earlier image's {@link #writeSection} did, whether or not that image was ever stored. */
+    public void repeat(Section section) {
+        cut().repeat(section);
+    }
+
     /** Ends the image. The writer is of no use afterwards. */
     public Image finish() {
-        return out.finish();
+        return out.flush().finish();
+    }
+
+    /** Makes what follows independent of what came before. */
+    private ChunkWriter cut() {
+        symbols.clear();
+        graphs.forgetClasses();
+        return out.flush();
     }
 }

@@ -48,11 +48,12 @@ final class StreamWriter extends ValueWriter {
         chunks.expectHeap(bytes);
     }
 
-    Image finish() {
+    /** Ends the stream's chunk here, and returns the collector, which then has all that was written. */
+    ChunkWriter flush() {
         while (used > 0) {
             cut();
         }
-        return chunks.finish();
+        return chunks;
     }
 
     @Override

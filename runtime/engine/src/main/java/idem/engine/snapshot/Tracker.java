@@ -6,4 +6,13 @@ import org.jspecify.annotations.Nullable;
 public final class Tracker {
     @Nullable
     PagedGraph graph;
+
+    public boolean isPaged() {
+        return graph != null;
+    }
+
+    /** Lets go of the graph. */
+    public void clear() {
+        graph = null;
+    }
 }

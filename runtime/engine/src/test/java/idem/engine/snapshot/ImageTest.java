@@ -60,6 +60,42 @@ class ImageTest {
     }
 
     @Test
+    void aSectionIsRepeatedWhateverChangesAroundIt() {
+        long[] idle = random.longs(5000).toArray();
+        long[] busy = idle.clone();
+        ImageWriter abandoned = new ImageWriter(STATICS);
+        abandoned.writeSymbol("both");
+        abandoned.writeGraph(new Object[] {busy}, NONE);
+        Section section = abandoned.writeSection(() -> {
+            abandoned.writeSymbol("both");
+            abandoned.writeGraph(new Object[] {idle, "text"}, NONE);
+        });
+        ImageChain neverStored = abandoned.finish().chain();
+        Arrays.fill(busy, 7);
+
+        ImageWriter out = new ImageWriter(STATICS);
+        out.writeSymbol("other");
+        out.writeGraph("before", NONE);
+        out.repeat(section);
+        out.writeSymbol("both");
+        out.writeGraph(busy, NONE);
+
+        ImageReader in = new ImageReader(STATICS, List.of(out.finish().blob()));
+        assertThat(in.readSymbol()).isEqualTo("other");
+        assertThat(in.readGraph(NONE)).isEqualTo("before");
+        in.readSection(() -> {
+            assertThat(in.readSymbol()).isEqualTo("both");
+            assertThat(in.readGraph(NONE)).isEqualTo(new Object[] {idle, "text"});
+        });
+        assertThat(in.readSymbol()).isEqualTo("both");
+        assertThat(in.readGraph(NONE)).isEqualTo(busy);
+
+        ImageWriter onTop = new ImageWriter(STATICS, neverStored);
+        onTop.repeat(section);
+        assertThat(onTop.finish().newBytes()).isLessThan(200);
+    }
+
+    @Test
     void writesAnExternalOnceInEachGraph() {
         List<String> written = new ArrayList<>();
         Externals threads = new Externals() {
