@@ -36,7 +36,7 @@ class IdleObjectsTest {
 
     /** A sleeper gets things that commits collect unless they are held, and uses them only after a long night. */
     public static final class Dormitory implements Program {
-        private static final int TICKS_PER_NIGHT = 6_000;
+        private static final int TICKS_PER_NIGHT = 25_000;
 
         public interface Sleeper {
             void wake(int day, Future<long[]> gift);
@@ -52,7 +52,10 @@ class IdleObjectsTest {
 
         @Override
         public void wire(Wiring wiring) {
-            Sleeper sleeper = wiring.create("sleeper", Sleeper.class, new Hoarder(new ArrayList<>(), new ArrayList<>(), wiring.publisher("day-*")));
+            Sleeper sleeper = wiring.create(
+                    "sleeper",
+                    Sleeper.class,
+                    new Hoarder(new ArrayList<>(), new ArrayList<>(), wiring.publisher("day-*")));
             Shop shop = wiring.create("shop", Shop.class, new Maker(1));
             Clock clock = wiring.create("clock", Clock.class, Future::of);
             wiring.create("alarm", Floods.Source.class, () -> {

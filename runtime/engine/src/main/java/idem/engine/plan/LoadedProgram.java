@@ -1,6 +1,5 @@
 package idem.engine.plan;
 
-import java.util.function.Function;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
+
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Caller;

@@ -1,9 +1,5 @@
 package idem.engine.serving;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.calls.PlainReader;
@@ -26,12 +22,14 @@ import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,20 +1,20 @@
 package idem.engine.serving;
 
-import static java.util.function.Predicate.not;
-import idem.engine.snapshot.Section;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import idem.engine.channels.Spool;
 import idem.engine.futures.CellWriter;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.snapshot.Section;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Traces;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

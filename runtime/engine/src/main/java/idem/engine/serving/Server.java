@@ -1,6 +1,5 @@
 package idem.engine.serving;
 
-import idem.engine.channels.OpenRun;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.RequestFailedException;
@@ -14,6 +13,7 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.EntryReader;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.OpenRun;
 import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
@@ -26,7 +26,6 @@ import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Traces;
-import idem.verifier.program.ObjectIds;
 import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.Unavailable;
 import java.util.function.BooleanSupplier;

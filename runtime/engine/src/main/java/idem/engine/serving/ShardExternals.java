@@ -1,8 +1,8 @@
 package idem.engine.serving;
 
-import idem.api.spi.NamedFuture;
 import static java.util.Objects.requireNonNull;
 
+import idem.api.spi.NamedFuture;
 import idem.engine.calls.SharedParts.Part;
 import idem.engine.calls.Stub;
 import idem.engine.channels.Outbox;
@@ -39,10 +39,13 @@ record ShardExternals(Population population, Services services, CellWriter held,
             case Stub stub -> {
                 var outbox = (Outbox) stub.outlet();
                 String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
-                new External.Reference(outbox.receiver(), outbox.protocol().type().getName(), childName).write(out);
+                new External.Reference(
+                                outbox.receiver(), outbox.protocol().type().getName(), childName)
+                        .write(out);
             }
             case NamedFuture<?> future -> new External.Future(future.caller(), future.number()).write(out);
-            case Services.ShardPublisher publisher -> new External.Publisher(publisher.wired().patterns()).write(out);
+            case Services.ShardPublisher publisher ->
+                new External.Publisher(publisher.wired().patterns()).write(out);
             default -> {
                 Part part = requireNonNull(parts.partOf(external));
                 new External.Shared(part.source()).write(out);
@@ -64,7 +67,8 @@ record ShardExternals(Population population, Services services, CellWriter held,
 
     /** Says whether {@link #hold} matters for an external. A wired object is never collected. */
     static boolean needsHolding(Object external) {
-        return !(external instanceof Stub stub) || ObjectIds.isChild(stub.outlet().receiver());
+        return !(external instanceof Stub stub)
+                || ObjectIds.isChild(stub.outlet().receiver());
     }
 
     @Override

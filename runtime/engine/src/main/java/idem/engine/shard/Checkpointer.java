@@ -57,7 +57,12 @@ final class Checkpointer {
         if (isCheckpointDue) {
             checkpoint(epoch);
         } else if (interims.isDue(
-                slices.enteredNs(), replayNs(), parts.tasks.redoneNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
+                slices.enteredNs(),
+                replayNs(),
+                parts.tasks.redoneNs(),
+                parts.links.logBytes(),
+                slices.steps(),
+                parts.hasAwakeObjects())) {
             takeInterim(epoch);
         }
         interims.offerIfOwed(epoch, slices.enteredNs());

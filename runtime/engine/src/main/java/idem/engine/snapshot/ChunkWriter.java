@@ -1,6 +1,7 @@
 package idem.engine.snapshot;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,7 +1,5 @@
 package idem.engine.trace;
 
-import org.jspecify.annotations.Nullable;
-
 /** An active object, as a {@link Tracer} sees it. */
 public abstract class Traced {
     /** Returns a small number that no other object of its shard has now. */

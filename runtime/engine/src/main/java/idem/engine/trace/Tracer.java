@@ -1,8 +1,8 @@
 package idem.engine.trace;
 
-import java.util.Arrays;
 import static idem.engine.trace.RunClock.NS_PER_US;
 
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

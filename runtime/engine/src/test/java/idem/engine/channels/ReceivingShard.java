@@ -1,7 +1,5 @@
 package idem.engine.channels;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import idem.api.Merged;
 import idem.engine.blocks.Blocks;
 import idem.engine.calls.CursorPages;
@@ -28,7 +26,9 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The receiving ends of one shard, with nothing around them. Tests put requests in, serve them, and take checkpoints. */
 @SuppressWarnings("NullAway") // All its senders count as local, so nothing needs a batch.
@@ -136,9 +136,11 @@ final class ReceivingShard {
     /** Returns a new shard that starts from a checkpoint of this one. */
     ReceivingShard restored() {
         var copy = new ReceivingShard(queueBytes);
-Image image = checkpoint(ImageChain.EMPTY);
-List<byte[]> blobs = Stream.of(image.survivors(), image.blob()).filter(Objects::nonNull).toList();
-copy.table.read(new ImageReader(STATICS, blobs));
+        Image image = checkpoint(ImageChain.EMPTY);
+        List<byte[]> blobs = Stream.of(image.survivors(), image.blob())
+                .filter(Objects::nonNull)
+                .toList();
+        copy.table.read(new ImageReader(STATICS, blobs));
         return copy;
     }
 
