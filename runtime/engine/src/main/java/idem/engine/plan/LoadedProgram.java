@@ -1,9 +1,11 @@
 package idem.engine.plan;
 
+import idem.api.spi.InputReader;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
+import idem.engine.ports.BlobRef;
 import idem.engine.trace.Naming;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;
@@ -11,6 +13,7 @@ import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,21 +30,28 @@ public final class LoadedProgram implements Naming {
     private final int[] lastPack;
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
+    private final InputReader input;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
 
-    /** Loads a program whose log is dropped. */
+    /** Loads a program whose log is dropped, and whose objects read no input. */
     public LoadedProgram(byte[] encodedPlan) {
-        this(encodedPlan, _ -> {});
+        this(encodedPlan, _ -> {}, _ -> InputReader.NONE);
     }
 
-    /** Takes the port for its log, which any worker may call, and which must not block or throw. A replay repeats messages. */
-    public LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log) {
-        this(encodedPlan, log, ProgramClasses::new);
+    /**
+     * Loads a program with its ports, which any worker may call.
+     *
+     * @param log must not block or throw; a replay repeats messages
+     * @param openInput is given {@link Plan#input}
+     */
+    public LoadedProgram(
+            byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput) {
+        this(encodedPlan, log, openInput, ProgramClasses::new);
     }
 
-    LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log, Function<Plan, ProgramClasses> classesOf) {
+    LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput, Function<Plan, ProgramClasses> classesOf) {
         this.log = log;
         Plan plan = Plan.decode(encodedPlan);
         names = plan.names();
@@ -51,6 +61,7 @@ public final class LoadedProgram implements Naming {
         firstPack = plan.firstPack();
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
+        input = openInput.apply(plan.input());
     }
 
     /** Passes on a message that the calling thread's program code has just written. */
@@ -133,6 +144,10 @@ public final class LoadedProgram implements Naming {
                 .filter(id -> shardOf[id] == shard)
                 .mapToObj(names::get)
                 .toList();
+    }
+
+    public InputReader input() {
+        return input;
     }
 
     /** Keeps its classes from later runs. After an error, the JVM may remember for good that it failed to link one. */

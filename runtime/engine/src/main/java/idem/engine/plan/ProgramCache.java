@@ -1,5 +1,10 @@
 package idem.engine.plan;
 
+import idem.api.spi.InputReader;
+import idem.engine.ports.BlobRef;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
 import idem.verifier.logs.LogMessage;
 import java.lang.ref.SoftReference;
 import java.util.function.Consumer;
@@ -12,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProgramCache {
     private volatile SoftReference<@Nullable ProgramClasses> latest = new SoftReference<>(null);
 
-    /** As {@link LoadedProgram#LoadedProgram(byte[], Consumer)}. */
-    public LoadedProgram load(byte[] encodedPlan, Consumer<LogMessage> log) {
-        return new LoadedProgram(encodedPlan, log, this::classesOf);
+    /** As {@link LoadedProgram#LoadedProgram(byte[], Consumer, Function)}. */
+    public LoadedProgram load(byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput) {
+        return new LoadedProgram(encodedPlan, log, openInput, this::classesOf);
     }
 
     private ProgramClasses classesOf(Plan plan) {

@@ -1,5 +1,6 @@
 package idem.engine.tasks;
 
+import idem.api.spi.InputReader;
 import idem.api.spi.TaskActivity;
 import idem.engine.frames.Continuation;
 import idem.engine.plan.LoadedProgram;
@@ -36,6 +37,11 @@ final class Execution extends TaskActivity {
         logged = 0;
         trace = null;
         return this;
+    }
+
+    @Override
+    public InputReader input() {
+        return program.input();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.api.spi.InputReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -40,7 +41,7 @@ class ProgramCacheTest {
 
     private LoadedProgram load(Class<? extends Program> program, int shards) {
         var checked = Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY);
-        return cache.load(Submission.inShards(checked, shards).plan(), _ -> {});
+        return cache.load(Submission.inShards(checked, shards).plan(), _ -> {}, _ -> InputReader.NONE);
     }
 
     private static ClassLoader loaderOf(LoadedProgram program) {
