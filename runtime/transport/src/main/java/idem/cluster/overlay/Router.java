@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
@@ -39,7 +40,9 @@ public final class Router {
     private final AtomicBoolean tickPending = new AtomicBoolean();
     private final SearchLimits limits;
     private final Map<Address, PeerSession> pairs = new ConcurrentHashMap<>();
+    private final Map<Address, BaseDelay> baseDelays = new ConcurrentHashMap<>();
     private final Map<Address, Loop.Timer> warming = new HashMap<>();
+    private final Map<Long, Set<Address>> dedicatedByRun = new HashMap<>();
     private volatile Grid grid = Grid.UNKNOWN;
 
     public Router(Address self, Links links, Handlers handlers) {
@@ -65,6 +68,14 @@ public final class Router {
             }
         });
         wake();
+    }
+
+    /** Routes around the nodes that a run keeps for its heaviest hubs, until it names others, or none. */
+    public synchronized void dedicate(long runTag, Set<Address> nodes) {
+        if (!nodes.equals(dedicatedByRun.getOrDefault(runTag, Set.of()))) {
+            dedicatedByRun.compute(runTag, (_, _) -> nodes.isEmpty() ? null : nodes);
+            spareIn(grid);
+        }
     }
 
     /** Takes both corners, the path that is in use, and some detours that are drawn anew each time. */
@@ -104,7 +115,7 @@ public final class Router {
         long[] stops = envelope.stops();
         for (int i = 1; i < stops.length - 1; i++) {
             if (stops[i] == ownKey) {
-                forward(frame, stops[i + 1]);
+                forward(frame.in(timedAtCorner(hop, envelope)), stops[i + 1]);
                 return;
             }
         }
@@ -123,6 +134,8 @@ public final class Router {
     }
 
     public void connectionBroke(Address hop, boolean wasOpen, IOException why) {
+        // It may come back with another clock.
+        baseDelays.remove(hop);
         if (wasOpen && grid.isLarge() && grid.isLive(hop.key()) && grid.areNeighbours(self, hop)) {
             reconnect(hop);
         }
@@ -155,13 +168,19 @@ public final class Router {
             Optional.ofNullable(warming.put(node, links.loop().after(WARM_UP, () -> warmed(node))))
                     .ifPresent(Loop.Timer::cancel);
         }
-        grid = view.sparing(warming.keySet());
+        spareIn(view);
         return grid;
     }
 
     private synchronized void warmed(Address node) {
         warming.remove(node);
-        grid = grid.sparing(warming.keySet());
+        spareIn(grid);
+    }
+
+    private void spareIn(Grid view) {
+        grid = view.sparing(
+                warming.keySet(),
+                dedicatedByRun.values().stream().flatMap(Set::stream).collect(Collectors.toSet()));
     }
 
     /** Starts the timers, which stop whenever no pair needs them: a thousand idle nodes on one machine must cost little. */
@@ -217,6 +236,13 @@ public final class Router {
                 .distinct()
                 .limit(MOST_PROBES_PER_SWEEP)
                 .forEach(peer -> pairWith(peer).probe(grid));
+    }
+
+    private Envelope timedAtCorner(Address hop, Envelope envelope) {
+        long nowNs = links.loop().nanoTime();
+        int differenceUs = envelope.timer().elapsedUs(nowNs);
+        BaseDelay base = baseDelays.computeIfAbsent(hop, _ -> new BaseDelay(differenceUs, nowNs));
+        return envelope.timedBy(envelope.timer().forward(base.excessUs(differenceUs, nowNs), nowNs));
     }
 
     private void forward(Frame frame, long nextKey) {
