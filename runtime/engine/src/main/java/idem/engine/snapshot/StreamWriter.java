@@ -21,7 +21,7 @@ final class StreamWriter extends ValueWriter {
         chunks = new ChunkWriter(previous);
     }
 
-    /** Writes part of a primitive array, which must not change before {@link #finish}. */
+    /** Writes part of a primitive array, which must not change before {@link ImageWriter#finish}. */
     void writeArray(Object array, long fromBytes, long lengthBytes) {
         if (lengthBytes >= LARGE_BYTES) {
             chunks.addArray(array, fromBytes, lengthBytes);
