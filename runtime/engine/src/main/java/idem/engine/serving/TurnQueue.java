@@ -45,9 +45,9 @@ final class TurnQueue {
         }
     }
 
-    /** Adds an object for which words have come. */
+    /** Adds an object for which words have come. One that is in the middle of a request would only run ahead of its peers. */
     void addReceiver(ActiveObject object) {
-        if (isFeeding && !object.queued) {
+        if (isFeeding && !object.queued && object.suspended == null) {
             object.queued = true;
             fed.addLast(object);
         }
