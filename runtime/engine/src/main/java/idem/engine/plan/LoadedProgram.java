@@ -51,7 +51,11 @@ public final class LoadedProgram implements Naming {
         this(encodedPlan, log, openInput, ProgramClasses::new);
     }
 
-    LoadedProgram(byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput, Function<Plan, ProgramClasses> classesOf) {
+    LoadedProgram(
+            byte[] encodedPlan,
+            Consumer<LogMessage> log,
+            Function<Map<String, List<BlobRef>>, InputReader> openInput,
+            Function<Plan, ProgramClasses> classesOf) {
         this.log = log;
         Plan plan = Plan.decode(encodedPlan);
         names = plan.names();

@@ -2,12 +2,12 @@ package idem.engine.plan;
 
 import idem.api.spi.InputReader;
 import idem.engine.ports.BlobRef;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Map;
 import idem.verifier.logs.LogMessage;
 import java.lang.ref.SoftReference;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,8 @@ public final class ProgramCache {
     private volatile SoftReference<@Nullable ProgramClasses> latest = new SoftReference<>(null);
 
     /** As {@link LoadedProgram#LoadedProgram(byte[], Consumer, Function)}. */
-    public LoadedProgram load(byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput) {
+    public LoadedProgram load(
+            byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput) {
         return new LoadedProgram(encodedPlan, log, openInput, this::classesOf);
     }
 

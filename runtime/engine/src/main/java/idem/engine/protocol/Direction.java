@@ -91,13 +91,20 @@ public sealed interface Direction {
     /**
      * The state of the run as a whole.
      *
+     * @param checkpointEpoch see {@link idem.engine.run.ExecutionState#checkpointEpoch}
      * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
-            int epoch, int committed, boolean checkpointWanted, long slackWords, boolean ended, long reportGapNs) {
+            int epoch,
+            int committed,
+            int checkpointEpoch,
+            boolean checkpointWanted,
+            long slackWords,
+            boolean ended,
+            long reportGapNs) {
 
-        public static final Standing UNKNOWN = new Standing(0, 0, false, 0, false, 500_000_000);
+        public static final Standing UNKNOWN = new Standing(0, 0, 0, false, 0, false, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);

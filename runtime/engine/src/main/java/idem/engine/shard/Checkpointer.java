@@ -2,6 +2,7 @@ package idem.engine.shard;
 
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.serving.InitialState;
@@ -52,10 +53,11 @@ final class Checkpointer {
     }
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
-    void takeIfDue(int epoch, boolean isCheckpointDue) {
+    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
         parts.tasks.setMoving(interims.isMoving());
+        int epoch = standing.epoch();
         if (isCheckpointDue) {
-            checkpoint(epoch);
+            checkpoint(standing.checkpointEpoch());
         } else if (interims.isDue(
                 slices.enteredNs(),
                 replayNs(),
@@ -77,8 +79,9 @@ final class Checkpointer {
 
     /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
     void endEpoch(int committed) {
+        boolean partial = checkpoints.isCarried();
         if (checkpoints.close(committed)) {
-            shardImage.commit(committed);
+            shardImage.commit(committed, partial);
             parts.meter.commit();
             interims.committed(slices.enteredNs());
         }

@@ -111,13 +111,18 @@ public final class Shard {
     public void see(RunView outlook) {
         Direction.Standing next = outlook.standing();
         if (next.epoch() != standing.epoch()) {
-            checkpointer.endEpoch(next.committed());
+            if (next.checkpointEpoch() != standing.checkpointEpoch()) {
+                checkpointer.endEpoch(next.committed());
+            }
             parts.links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
                 parts.sends.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
+            if (next.checkpointEpoch() < next.epoch()) {
+                checkpointer.checkpoints.carryInto(next.epoch());
+            }
         }
         standing = next;
     }
@@ -209,11 +214,13 @@ public final class Shard {
     }
 
     public boolean isCheckpointDue() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.epoch();
+        return standing.checkpointWanted()
+                && parts.links.checkpointed() < standing.checkpointEpoch()
+                && parts.incarnation <= standing.checkpointEpoch();
     }
 
     public void checkpointIfDue() {
-        checkpointer.takeIfDue(standing.epoch(), isCheckpointDue());
+        checkpointer.takeIfDue(standing, isCheckpointDue());
         slices.turnToMessages();
     }
 

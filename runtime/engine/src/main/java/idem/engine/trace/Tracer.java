@@ -2,8 +2,8 @@ package idem.engine.trace;
 
 import static idem.engine.trace.RunClock.NS_PER_US;
 
-import java.util.Arrays;
 import idem.engine.ports.Transit;
+import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package idem.engine.plan;
 
-import idem.api.spi.InputReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
 import idem.api.Wiring;
+import idem.api.spi.InputReader;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
