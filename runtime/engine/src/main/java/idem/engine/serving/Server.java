@@ -13,9 +13,12 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.EntryReader;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.OpenRun;
 import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
+import idem.engine.tasks.OwnTask;
+import idem.engine.tasks.TaskRunner;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Route;
@@ -23,7 +26,6 @@ import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Traces;
-import idem.verifier.program.ObjectIds;
 import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.Unavailable;
 import java.util.function.BooleanSupplier;
@@ -40,15 +42,21 @@ import org.jspecify.annotations.Nullable;
 public final class Server {
     private static final long REPLY = -2;
     private static final long BIRTH = -4;
-    private static final int STEPS_BETWEEN_CLOCKS = 32;
+
+    /** What is spent between two looks at the clock. The briefest request costs one, and a step that may be of any length far more. */
+    private static final int FUEL_PER_LOOK = Cohort.MOST_REQUESTS_PER_LOOK;
+
+    private static final int FUEL_PER_STEP = FUEL_PER_LOOK / Cohort.LEAST_REQUESTS_PER_LOOK;
 
     /** In one slice, since two classes may take turns at every request. */
     private static final int LOOKS_BETWEEN_CLASSES = 16;
 
     private final Population population;
+    private final TurnQueue turns;
     private final ChannelTable channelTable;
     private final SendTable sends;
     private final Services services;
+    private final TaskRunner tasks;
     private final BooleanSupplier sliceOver;
     private final RunServer runs;
     private final @Nullable RoundTrip roundTrip;
@@ -62,6 +70,7 @@ public final class Server {
     private long steps;
     private long firstStepOfSlice;
     private int looksLeft;
+    private int fuel = FUEL_PER_LOOK;
     private boolean outOfTime;
 
     /**
@@ -70,10 +79,13 @@ public final class Server {
      * @param sliceOver says when to give the thread back; it may throw an error to abandon the shard
      * @param roundTrips whether to replace an object with a snapshot of itself at every suspension, as a test
      */
-    public Server(Population population, Services services, BooleanSupplier sliceOver, boolean roundTrips) {
+    public Server(
+            Population population, Services services, TaskRunner tasks, BooleanSupplier sliceOver, boolean roundTrips) {
         this.population = population;
         this.services = services;
+        this.tasks = tasks;
         this.sliceOver = sliceOver;
+        turns = population.turns();
         channelTable = population.post();
         sends = population.sends();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
@@ -94,17 +106,16 @@ public final class Server {
         try {
             Activity.enter(services);
             while (!outOfTime) {
-                ActiveObject object = population.nextTurn();
+                ActiveObject object = turns.beginTurn();
                 if (object == null) {
                     break;
                 }
+                boolean wasHeld = object.heldBy != null;
                 services.enter(object);
                 sends.beginTurn(object, object.id);
                 turn(object);
                 sends.endTurn();
-                if (ObjectIds.isChild(object.id) && object.suspended == null) {
-                    population.rested(object);
-                }
+                population.endTurn(object, wasHeld);
                 lookIfClassMayChange(object);
             }
         } finally {
@@ -115,7 +126,8 @@ public final class Server {
 
     /** The trace puts the time since the last look at the clock down to the latest object, which must be of the right class. */
     private void lookIfClassMayChange(ActiveObject object) {
-        if (looksLeft > 0 && population.isNextOfOtherType(object)) {
+        ActiveObject next = looksLeft > 0 ? turns.peek() : null;
+        if (next != null && next.type() != object.type()) {
             looksLeft--;
             population.tracer().sample();
         }
@@ -141,7 +153,7 @@ public final class Server {
                 return;
             }
             if (outOfTime) {
-                population.interrupt(object, firstStep > firstStepOfSlice);
+                turns.addInterrupted(object, firstStep > firstStepOfSlice);
                 return;
             }
             if (object.spool != null) {
@@ -166,9 +178,28 @@ public final class Server {
     }
 
     private void countStep() {
-        if (++steps % STEPS_BETWEEN_CLOCKS == 0) {
-            outOfTime |= sliceOver.getAsBoolean();
+        steps++;
+        fuel -= FUEL_PER_STEP;
+        if (fuel <= 0) {
+            lookAtClock();
         }
+    }
+
+    /** Counts all but the last of the requests that {@link #runs} has just served. */
+    private void countRun(Cohort cohort) {
+        steps += runs.served - 1;
+        fuel -= (runs.served - 1) * FUEL_PER_LOOK / cohort.requestsPerLook(runs.method());
+        if (fuel <= FUEL_PER_STEP) {
+            long lookedNs = population.tracer().lookedNs();
+            lookAtClock();
+            fuel += FUEL_PER_STEP;
+            cohort.observe(runs.method(), runs.served, population.tracer().lookedNs() - lookedNs);
+        }
+    }
+
+    private void lookAtClock() {
+        fuel = FUEL_PER_LOOK;
+        outOfTime |= sliceOver.getAsBoolean();
     }
 
     private static boolean mayGoOn(ActiveObject object) {
@@ -201,11 +232,9 @@ public final class Server {
             return object.heldBy != null;
         }
         // An object that named this sender must be asked again after one request.
-        int most = object.chosen == ActiveObject.NOT_CHOSEN
-                ? STEPS_BETWEEN_CLOCKS - (int) (steps % STEPS_BETWEEN_CLOCKS)
-                : 1;
+        boolean onlyOne = object.chosen != ActiveObject.NOT_CHOSEN;
         object.chosen = ActiveObject.NOT_CHOSEN;
-        serve(object, requireNonNull(inbox), most);
+        serve(object, requireNonNull(inbox), onlyOne);
         return true;
     }
 
@@ -218,15 +247,18 @@ public final class Server {
     }
 
     /** Serves the first request, or more if it is in a run. All but the last are counted as steps. */
-    private void serve(ActiveObject object, Inbox inbox, int mostRequests) {
+    private void serve(ActiveObject object, Inbox inbox, boolean onlyOne) {
         if (!inbox.startsWithRun()) {
             serveEntry(object, inbox);
             return;
         }
-        Throwable failure = runs.serve(object, inbox, mostRequests, strand);
-        steps += runs.served - 1;
+        int most = onlyOne ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
+        Throwable failure = runs.serve(object, inbox, most, strand);
         if (failure != null || strand.suspending()) {
             conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
+        }
+        if (runs.served > 1) {
+            countRun(object.cohort);
         }
     }
 
@@ -262,8 +294,11 @@ public final class Server {
                 return false;
             }
             object.suspended = request.served();
-            serve(object, requireNonNull(inbox), 1);
+            serve(object, requireNonNull(inbox), true);
             return true;
+        }
+        if (object.awaitedTask != null) {
+            runOrAwait(object, object.awaitedTask);
         }
         if (object.awaitedFuture != null && !object.awaitedFuture.hasValue()) {
             object.awaitedFuture.whenChanged(object);
@@ -292,6 +327,12 @@ public final class Server {
         return true;
     }
 
+    private void runOrAwait(ActiveObject caller, OwnTask task) {
+        caller.awaitedTask = null;
+        tasks.runIfBrief(task);
+        caller.awaitedFuture = task.isFinished() ? null : task.cell();
+    }
+
     /**
      * If the request stops short, the object ends up just as if the asker had been suspended first. {@link
      * Exceptions#location} looks for this frame.
@@ -304,7 +345,7 @@ public final class Server {
         Suspended beneath = object.suspended;
         object.suspended = null;
         services.shortcut = null;
-        strand.interpose(() -> serve(object, inbox, 1));
+        strand.interpose(() -> serve(object, inbox, true));
         services.shortcut = shortcut;
         onTop = object.suspended;
         object.suspended = beneath;
