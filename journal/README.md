@@ -49,6 +49,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [independent-checkpoints-or-epochs](independent-checkpoints-or-epochs.md): two designs, both built and measured.
 - [tables-without-addresses](tables-without-addresses.md): one answer from a hash table, whatever its keys do.
 - [exact-snapshots](exact-snapshots.md): restoring an object as if it had never moved.
+- [idle-objects-in-checkpoints](idle-objects-in-checkpoints.md): repeating what was written of idle objects, without reading them.
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [large-state](large-state.md): checkpoints of millions of small objects that cost what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
@@ -104,6 +105,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
+- [a-task-is-one-object](a-task-is-one-object.md): tasks without cells, and which of their words checkpoints store.
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.

@@ -16,14 +16,13 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.Outbox;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
-import idem.engine.futures.FutureName;
 import idem.engine.protocol.Ordinal;
+import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +39,7 @@ public final class Services extends Activity {
     private final TaskQueue tasks;
     private final ResultSink results;
     private @Nullable ActiveObject running;
+    private @Nullable WordList spareWords;
 
     /** Why the code that is running has just suspended. */
     Suspended.Reason reason = Suspended.Reason.PAUSE;
@@ -151,14 +151,15 @@ public final class Services extends Activity {
     @Override
     public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
         ActiveObject caller = running();
-        WordList words = encode(argument);
+        // Writing a collection can run the program's code, and so start another task.
+        WordList words = spareWords == null ? new WordList() : spareWords;
+        spareWords = null;
+        write(argument, words);
         if (!words.futures().isEmpty()) {
             throw Misuse.futureForTask();
         }
-        Cell future = tasks.start(
-                new FutureName(caller.id, caller.futures++),
-                function.getClass(),
-                Arrays.copyOf(words.array(), words.size()));
+        OwnTask future = tasks.start(caller.id, caller.futures++, function.getClass(), words.take());
+        spareWords = words;
         pauseSoonIf(tasks.isCrowded());
         return future;
     }
@@ -195,6 +196,12 @@ public final class Services extends Activity {
         running().awaitedFuture = future;
     }
 
+    /** Suspends the running object until one of its tasks has finished. */
+    public void await(OwnTask task) {
+        ContinuationContext.current().suspend();
+        running().awaitedTask = task;
+    }
+
     /** Names the object that ran last, if any has. */
     public String lastRunning() {
         return running == null ? "" : running.name;
@@ -228,6 +235,11 @@ public final class Services extends Activity {
 
     WordList encode(@Nullable Object value) {
         var words = new WordList();
+        write(value, words);
+        return words;
+    }
+
+    private void write(@Nullable Object value, WordList words) {
         ContinuationContext strand = ContinuationContext.current();
         strand.pin();
         try {
@@ -235,7 +247,6 @@ public final class Services extends Activity {
         } finally {
             strand.unpin();
         }
-        return words;
     }
 
     /** Finds the ordinals of the shard's latest results, which are given in the order published. */
