@@ -16,6 +16,6 @@
 
 Waiting until a layer has only one copy left would spare the copying after a single loss. But a loss takes a second to notice, so that would leave under a second at this pace.
 
-**What is left.** A node takes no layer of over a sixteenth of its heap, since a repair holds a whole blob. A loss still abandons the open epoch and closes the gate on results, so a run saves little while machines go every 2 s.
+**What is left.** A node takes no layer of over a sixteenth of its heap, since a repair holds a whole blob. A loss also abandoned the open epoch, until [partial commits](../partial-commits.md).
 
 **Test.** `LayerRepairTest`.

@@ -21,8 +21,8 @@ enum Mode {
     /** As {@link #SLOW}, and most packets of a few kinds are lost. */
     LOSSY,
     /** The engine's simulator, with the faults of rented machines besides. */
- RENTED,
- /** The simulator of whole nodes. */
+    RENTED,
+    /** The simulator of whole nodes. */
     NODES,
     /** Real hosts on real threads, in this process. */
     THREADS,
@@ -49,7 +49,7 @@ enum Mode {
             case EXTREME -> HarshSchedules.extreme(subject, schedule);
             case SLOW, LOSSY -> HarshSchedules.slow(subject, schedule, this == LOSSY, givesUp);
             case RENTED -> Simulation.runRented(subject, schedule);
- case NODES -> ClusterSimulation.run(subject, 0, schedule);
+            case NODES -> ClusterSimulation.run(subject, 0, schedule);
             case THREADS -> RealThreads.run(subject, schedule);
             case PROCESSES -> RealProcesses.run(maze.check(), subject, schedule);
         };

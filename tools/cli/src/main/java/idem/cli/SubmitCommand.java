@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** {@code idem submit}. */
 @Command(name = "submit", description = "Run a program on a cluster that is up. Ctrl-C stops the waiting, not the run.")
 final class SubmitCommand extends Subcommand {
- private static final int MOST_CORES = 100_000;
+    private static final int MOST_CORES = 100_000;
 
     @Mixin
     private ClusterOption cluster = new ClusterOption();
@@ -45,7 +45,11 @@ final class SubmitCommand extends Subcommand {
             description = "Adds the results of a run that is done to the input. They are read where they lie.")
     private @Nullable String inputFrom;
 
-    @Option(names = "--cores", paramLabel = "N", description = "Cut the program for so many cores, if more nodes are yet to come (default: those that are live).")
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            description =
+                    "Cut the program for so many cores, if more nodes are yet to come (default: those that are live).")
     private int cores;
 
     @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
@@ -58,9 +62,9 @@ final class SubmitCommand extends Subcommand {
                     "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
         }
         if (cores < 0 || cores > MOST_CORES) {
- throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
- }
- RunOptions booking = options.booking();
+            throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
+        }
+        RunOptions booking = options.booking();
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
@@ -97,7 +101,7 @@ final class SubmitCommand extends Subcommand {
 
     private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {
         client.expectCores(cores);
- program.requireOutsideInput("--cluster", cluster.folder());
+        program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
             out.mayHold(client.status().runs().stream()
                     .filter(run -> run.origin().booking().hasKey(booking.key()))

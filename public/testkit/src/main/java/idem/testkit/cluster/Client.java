@@ -135,7 +135,7 @@ final class Client {
             ClusterStatus status = reply.status();
             cluster = status;
             directory.dropErased(status.nodes());
- directory.update(status.nodes(), status.voters());
+            directory.update(status.nodes(), status.voters());
             search.votersAre(status.voters());
             long shown = status.runs().stream()
                     .limit(1)

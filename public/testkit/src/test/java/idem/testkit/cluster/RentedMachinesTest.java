@@ -1,6 +1,5 @@
 package idem.testkit.cluster;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -59,7 +59,10 @@ class RentedMachinesTest {
         var scene = new Scene(Periods.on(9, 600), Conditions.standard(9), new Fleet(3, 0), 1);
         World world = scene.world;
         world.workers().forEach(world::destroy);
-        scene.await("their being forgotten", 60, () -> world.history.ledger().roster().members() == 3);
+        scene.await(
+                "their being forgotten",
+                60,
+                () -> world.history.ledger().roster().members() == 3);
 
         for (int time = 0; time < 4; time++) {
             scene.pass(3);
@@ -67,7 +70,14 @@ class RentedMachinesTest {
         }
 
         scene.pass(40);
-        assertThat(scene.simulation.client.cluster().orElseThrow().runs().getFirst().holdup()).contains("add nodes");
+        assertThat(scene.simulation
+                        .client
+                        .cluster()
+                        .orElseThrow()
+                        .runs()
+                        .getFirst()
+                        .holdup())
+                .contains("add nodes");
         IntStream.range(0, 6).forEach(_ -> world.rent(true, ""));
         scene.finish();
     }
@@ -142,8 +152,13 @@ class RentedMachinesTest {
         scene.pass(2);
         List<NodeRecord> records = world.history.ledger().roster().disks();
         assertThat(records).hasSizeLessThan(30);
-        assertThat(records.getLast().disk()).as("of the worker that was only cut off").isEqualTo(84);
-        assertThat(world.servers).allSatisfy(server -> assertThat(server.node.member.membership().directory().records()).containsExactlyElementsOf(records));
+        assertThat(records.getLast().disk())
+                .as("of the worker that was only cut off")
+                .isEqualTo(84);
+        assertThat(world.servers)
+                .allSatisfy(server -> assertThat(
+                                server.node.member.membership().directory().records())
+                        .containsExactlyElementsOf(records));
     }
 
     @Test
@@ -151,10 +166,10 @@ class RentedMachinesTest {
         var scene = new Scene(Periods.on(2, 5), 3, 1);
         World world = scene.world;
         Server away = scene.followers().getFirst();
- ModelDisk old = away.disk.copy();
- scene.finish();
+        ModelDisk old = away.disk.copy();
+        scene.finish();
 
- world.destroy(away);
+        world.destroy(away);
 
         assertThat(scene.await(
                         "its being forgotten",

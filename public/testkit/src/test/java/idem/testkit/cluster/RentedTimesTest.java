@@ -117,11 +117,15 @@ class RentedTimesTest {
     }
 
     private static void every(int seconds, Scene scene, Runnable fault) {
-        for (int left = 300 / seconds; left > 0 && scene.simulation.client.stopped().isEmpty(); left--) {
+        for (int left = 300 / seconds;
+                left > 0 && scene.simulation.client.stopped().isEmpty();
+                left--) {
             fault.run();
             scene.pass(seconds);
         }
- assertThat(scene.simulation.client.stopped()).as("the end, while the faults go on").isPresent();
+        assertThat(scene.simulation.client.stopped())
+                .as("the end, while the faults go on")
+                .isPresent();
     }
 
     private static boolean hasSaved(Scene scene, int results) {

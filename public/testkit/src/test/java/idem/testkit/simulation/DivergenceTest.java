@@ -1,8 +1,5 @@
 package idem.testkit.simulation;
 
-import idem.engine.run.RunCommand;
-import java.util.Objects;
-import idem.engine.host.HostSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Future;
@@ -10,9 +7,12 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.host.HostSettings;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,7 +85,12 @@ public class DivergenceTest {
                 "towardsALostNode",
                 "withLargeResults",
                 "ofASlowValue",
-                "withoutAValue", "ofRequestsAcrossAPartialCommit", "ofChildrenAcrossAPartialCommit", "ofAValueAcrossAPartialCommit", "fromAFallback"})
+                "withoutAValue",
+                "ofRequestsAcrossAPartialCommit",
+                "ofChildrenAcrossAPartialCommit",
+                "ofAValueAcrossAPartialCommit",
+                "fromAFallback"
+            })
     void nothingIsSavedOfAReplayThatDiffers(String way) throws Exception {
         assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, way))
                 .startsWith("FINISHED")
@@ -183,7 +188,7 @@ public class DivergenceTest {
         script.runUntilSaved(1);
         assertThat(script.reachesCallForCheckpoints()).isTrue();
 
- script.cluster.slandered.add(script.machineOf("source").node);
+        script.cluster.slandered.add(script.machineOf("source").node);
         Hooks.skew = 1;
         script.runUntil(() -> script.state().course().carriedFrom() != 0);
         script.runUntil(() -> script.state().committedEpoch() > 0);
@@ -194,7 +199,10 @@ public class DivergenceTest {
     /** Has the source still grinding when the first checkpoints are called for. */
     private static Script slowly(Class<? extends Program> program, int shards) {
         long ms = Timeline.MS;
-        return new Script(Workload.sized(program), new Conditions(5, shards, new HostSettings(1, 1 << 30, Script.TUNING), ms, ms, ms, ms, Timeline.SECOND, 0, 0));
+        return new Script(
+                Workload.sized(program),
+                new Conditions(
+                        5, shards, new HostSettings(1, 1 << 30, Script.TUNING), ms, ms, ms, ms, Timeline.SECOND, 0, 0));
     }
 
     private static String endingOf(Script script) {

@@ -1,17 +1,19 @@
 package idem.testkit.simulation;
 
-import java.util.stream.LongStream;
-import java.util.Objects;
-import org.objectweb.asm.Opcodes;
-import idem.examples.stencil.Stencil;
-import org.objectweb.asm.tree.InsnNode;
-import idem.engine.run.Phase;
-import idem.engine.run.ExecutionState;
-import idem.examples.scenarios.Scenarios;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.objectweb.asm.tree.VarInsnNode;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.run.ExecutionState;
+import idem.engine.run.Phase;
+import idem.examples.scenarios.Scenarios;
+import idem.examples.stencil.Stencil;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
 /** A node is lost while checkpoints are being taken, and then every shard is restored from what the survivors commit. */
 public class PartialCommitTest {
     private static final int MACHINES = 8;
@@ -27,7 +29,8 @@ public class PartialCommitTest {
     void itWouldNotIfSurvivorsDidNotSealAgain() throws Exception {
         Patch never = Patch.result("idem/engine/links/Links", "hasLostReceiverSince", new InsnNode(Opcodes.ICONST_0));
 
-        assertThat(PatchedIdem.<List<String>>run(List.of(never), PartialCommitTest.class, "ofRequests")).isNotEmpty();
+        assertThat(PatchedIdem.<List<String>>run(List.of(never), PartialCommitTest.class, "ofRequests"))
+                .isNotEmpty();
     }
 
     @Test
@@ -35,14 +38,20 @@ public class PartialCommitTest {
         Patch never = Patch.result("idem/engine/links/OutLink", "wasReplacedAfter", new InsnNode(Opcodes.ICONST_0));
         Patch always = Patch.result("idem/engine/links/Links", "hasLostReceiverSince", new InsnNode(Opcodes.ICONST_1));
 
-        assertThat(PatchedIdem.<List<String>>run(List.of(never, always), PartialCommitTest.class, "ofRandomSchedules")).isNotEmpty();
+        assertThat(PatchedIdem.<List<String>>run(List.of(never, always), PartialCommitTest.class, "ofRandomSchedules"))
+                .isNotEmpty();
     }
 
     @Test
     void norIfTheyForgotFutures() throws Exception {
-        Patch full = Patch.prologue("idem/engine/shard/ShardImage", "commit", new InsnNode(Opcodes.ICONST_0), new VarInsnNode(Opcodes.ISTORE, 2));
+        Patch full = Patch.prologue(
+                "idem/engine/shard/ShardImage",
+                "commit",
+                new InsnNode(Opcodes.ICONST_0),
+                new VarInsnNode(Opcodes.ISTORE, 2));
 
-        assertThat(PatchedIdem.<List<String>>run(List.of(full), PartialCommitTest.class, "ofRandomSchedules")).isNotEmpty();
+        assertThat(PatchedIdem.<List<String>>run(List.of(full), PartialCommitTest.class, "ofRandomSchedules"))
+                .isNotEmpty();
     }
 
     @Test
@@ -62,7 +71,9 @@ public class PartialCommitTest {
         script.runUntil(() -> script.state().committedEpoch() > 0);
 
         assertThat(script.state().recoveries()).isEqualTo(12);
-        assertThat(script.state().course().shards()).as("an image, values and batches").allMatch(shard -> shard.checkpoint().size() <= 3);
+        assertThat(script.state().course().shards())
+                .as("an image, values and batches")
+                .allMatch(shard -> shard.checkpoint().size() <= 3);
     }
 
     public static List<String> ofRequests() {
@@ -93,19 +104,24 @@ public class PartialCommitTest {
             ExecutionState called = script.state().course();
             // Each loss finds the checkpoints at a later stage.
             pass(script, loss);
-            script.restart(script.cluster.nodes.get(called.nodes()[loss % called.shards().size()]).machine);
+            script.restart(script.cluster.nodes.get(
+                            called.nodes()[loss % called.shards().size()])
+                    .machine);
             var _ = script.reaches(() -> script.state().committedEpoch() >= called.epoch());
             // In every other round the survivors live on, to act on the commit.
             if (loss % 2 == 0) {
                 script.cluster.machines.forEach(script::restart);
             } else if (script.state().phase() == Phase.RUNNING) {
-                script.restart(script.cluster.nodes.get(script.state().ownerOf(loss % called.shards().size())).machine);
+                script.restart(script.cluster.nodes.get(
+                                script.state().ownerOf(loss % called.shards().size()))
+                        .machine);
             }
         }
 
         Verdict verdict = script.finish();
         if (verdict.violations().isEmpty()) {
-            assertThat(verdict.coverage().of("epochs committed without a lost node")).isGreaterThanOrEqualTo(LOSSES / 3);
+            assertThat(verdict.coverage().of("epochs committed without a lost node"))
+                    .isGreaterThanOrEqualTo(LOSSES / 3);
         }
         return verdict.violations().stream().map(Violation::toString).toList();
     }

@@ -1,6 +1,5 @@
 package idem.testkit.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
@@ -10,6 +9,7 @@ import idem.engine.shard.Tuning;
 import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.History;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** A calm simulation, in which a test strikes at the moments that it chooses. */

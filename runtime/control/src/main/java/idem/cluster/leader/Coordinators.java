@@ -1,6 +1,5 @@
 package idem.cluster.leader;
 
-import java.util.stream.IntStream;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -32,6 +31,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,9 +49,9 @@ final class Coordinators {
     private static final int MOST_STARVATIONS = 3;
 
     /** No node or disk has this number, or a lower one. */
- private static final int FIRST_VACANCY = -2;
+    private static final int FIRST_VACANCY = -2;
 
- private static final int MOST_NAMED = 12;
+    private static final int MOST_NAMED = 12;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
@@ -201,11 +201,12 @@ final class Coordinators {
         if (lacking <= suspected.size()) {
             return suspected;
         }
-        Stream<Member> vacancies = members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer()).stream()
-                .limit(1)
-                .flatMap(like -> IntStream.iterate(FIRST_VACANCY, number -> number - 1)
-                        .limit(lacking - suspected.size())
-                        .mapToObj(number -> new Member(number, number, number, like.cores(), false, false)));
+        Stream<Member> vacancies =
+                members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer()).stream()
+                        .limit(1)
+                        .flatMap(like -> IntStream.iterate(FIRST_VACANCY, number -> number - 1)
+                                .limit(lacking - suspected.size())
+                                .mapToObj(number -> new Member(number, number, number, like.cores(), false, false)));
         return Stream.concat(suspected.stream(), vacancies).toList();
     }
 
@@ -233,7 +234,8 @@ final class Coordinators {
         String nodes = holdup.disks().stream()
                 .limit(MOST_NAMED)
                 // A submission that was sent again across a recovery may name a holder by its old number.
-                .flatMap(disk -> roster.disk(disk).stream()).map(node -> node.address().toString())
+                .flatMap(disk -> roster.disk(disk).stream())
+                .map(node -> node.address().toString())
                 .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
         String advice = "start them, or `idem cluster remove` those that are gone for good";
         return switch (holdup.lack()) {

@@ -76,7 +76,7 @@ final class DrainAudit {
         term.ledger().roster().disk(disk).ifPresent(node -> {
             round.readBack.getOrDefault(node.node(), new HashSet<>()).retainAll(held);
             account(node, held);
- });
+        });
     }
 
     /** Records what a later leader must know if the disk is to be removed while it is down. */

@@ -58,7 +58,8 @@ final class NodeReaper {
     private boolean isGone(NodeRecord node, long awayMs) {
         return node.isServer()
                 ? awayMs >= SERVER_AWAY_MS
-                        && seats.addresses().size() > 1 && !seats.addresses().contains(node.address())
+                        && seats.addresses().size() > 1
+                        && !seats.addresses().contains(node.address())
                         && audit.obstacle(node).isEmpty()
                 : awayMs >= WORKER_AWAY_MS || node.leaving();
     }

@@ -216,7 +216,9 @@ final class Registrar {
             String standing = node.standing().name().toLowerCase(Locale.ROOT);
             LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
             arrivals = true;
-            changes |= (!issued.changed().isEmpty() && node.disk() <= issued.changed().getLast().disk()) || !plans.isEmpty();
+            changes |= (!issued.changed().isEmpty()
+                            && node.disk() <= issued.changed().getLast().disk())
+                    || !plans.isEmpty();
         }
         changes |= !plans.equals(issued.plans());
         reviewedVersion = ledger.version();
@@ -232,7 +234,9 @@ final class Registrar {
         var view = new View(
                 stamp,
                 0,
-                ledger.roster().disks(), ledger.roster().erasedAt(), seats.addresses(),
+                ledger.roster().disks(),
+                ledger.roster().erasedAt(),
+                seats.addresses(),
                 plans,
                 identities,
                 tags,

@@ -41,7 +41,8 @@ final class RejectedBlobs {
                 .filter(tally -> tally.getKey().run() == run && tally.getValue().times() >= TOO_OFTEN)
                 .findAny()
                 .map(tally -> tally.getValue().holders().stream()
-                        .flatMap(disk -> roster.disk(disk).stream()).map(node -> node.address().toString())
+                        .flatMap(disk -> roster.disk(disk).stream())
+                        .map(node -> node.address().toString())
                         .collect(Collectors.joining(
                                 ", ",
                                 "it keeps storing a result, since too few of the disks that took it (",

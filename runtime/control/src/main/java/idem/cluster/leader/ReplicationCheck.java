@@ -146,7 +146,7 @@ final class ReplicationCheck {
             Roster roster = term.ledger().roster();
             Holders.byDisk(some).forEach((disk, held) -> {
                 NodeRecord node = roster.disk(disk).orElse(null);
- if (node != null && node.isLive()) {
+                if (node != null && node.isLive()) {
                     awaited++;
                     var _ = holders.ask(node.asDisk(), held, readWithin)
                             .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
@@ -180,7 +180,9 @@ final class ReplicationCheck {
         /** A disk that has been started again since it answered may have come back old. */
         private List<Integer> disksWith(BlobRef blob, Roster roster) {
             return witnesses.getOrDefault(blob.sha256(), List.of()).stream()
-                    .filter(witness -> roster.disk(witness.disk()).filter(now -> now.node() == witness.node()).isPresent())
+                    .filter(witness -> roster.disk(witness.disk())
+                            .filter(now -> now.node() == witness.node())
+                            .isPresent())
                     .map(NodeRecord::disk)
                     .toList();
         }

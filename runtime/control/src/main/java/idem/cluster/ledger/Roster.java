@@ -27,7 +27,8 @@ public record Roster(
         @Tag(2) LeaderHistory lineage,
         @Tag(3) int lives,
         @Tag(4) List<NodeRecord> disks,
-        @Tag(5) List<Address> missed, @Tag(6) long erasedAt) {
+        @Tag(5) List<Address> missed,
+        @Tag(6) long erasedAt) {
     /** Every node is sent the whole roster after an erasure, so records are erased many at a time. */
     private static final int ERASED_AT_ONCE = 64;
 
@@ -100,7 +101,16 @@ public record Roster(
                 disk -> disk.with(NodeState.REPLACED, version));
         List<NodeRecord> next = new ArrayList<>(cleared.disks);
         if (old == null) {
-            next.add(new NodeRecord(disks.isEmpty() ? 0 : disks.getLast().disk() + 1, lives, lives, who, NodeState.LIVE, false, 0, DiskReconciliation.OPEN, version));
+            next.add(new NodeRecord(
+                    disks.isEmpty() ? 0 : disks.getLast().disk() + 1,
+                    lives,
+                    lives,
+                    who,
+                    NodeState.LIVE,
+                    false,
+                    0,
+                    DiskReconciliation.OPEN,
+                    version));
         } else {
             next.set(
                     old.disk(),
@@ -135,7 +145,8 @@ public record Roster(
                 lineage,
                 lives,
                 disks,
-                Stream.concat(missed.stream(), nodes.stream()).distinct().toList(), erasedAt);
+                Stream.concat(missed.stream(), nodes.stream()).distinct().toList(),
+                erasedAt);
     }
 
     Roster move(List<Integer> nodes, NodeState from, NodeState to, long version) {
@@ -146,9 +157,14 @@ public record Roster(
     /** Also erases the workers that were forgotten before, once they are many. The last record stays, since it gives the next number. */
     Roster forget(List<Integer> nodes, long version) {
         List<NodeRecord> kept = disks.stream()
-                .filter(disk -> disk.isServer() || !disk.standing().isRetired() || disk.standing() == NodeState.REMOVED || disk.equals(disks.getLast()))
+                .filter(disk -> disk.isServer()
+                        || !disk.standing().isRetired()
+                        || disk.standing() == NodeState.REMOVED
+                        || disk.equals(disks.getLast()))
                 .toList();
-        Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE ? this : new Roster(history, lineage, lives, kept, missed, version);
+        Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE
+                ? this
+                : new Roster(history, lineage, lives, kept, missed, version);
         return rest.move(nodes, NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 
@@ -188,6 +204,7 @@ public record Roster(
                 disks.stream()
                         .map(disk -> which.test(disk) ? how.apply(disk) : disk)
                         .toList(),
-                missed, erasedAt);
+                missed,
+                erasedAt);
     }
 }

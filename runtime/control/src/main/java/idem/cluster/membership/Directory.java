@@ -1,7 +1,5 @@
 package idem.cluster.membership;
 
-import java.util.Set;
-import java.util.NavigableMap;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
@@ -20,6 +18,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a node or a client has heard of. It may be out of date. Reading it never blocks. */
 public final class Directory implements DiskDirectory {
-    private record Index(NavigableMap<Integer, NodeRecord> byDisk,
+    private record Index(
+            NavigableMap<Integer, NodeRecord> byDisk,
             Map<Integer, Address> byNode,
             Map<Address, List<Integer>> byAddress,
             List<Disk> live,
@@ -71,7 +72,8 @@ public final class Directory implements DiskDirectory {
     public synchronized void dropErased(List<NodeRecord> whole) {
         Set<Integer> listed = whole.stream().map(NodeRecord::disk).collect(Collectors.toSet());
         NavigableMap<Integer, NodeRecord> byDisk = new TreeMap<>(index.byDisk());
-        if (!whole.isEmpty() && byDisk.keySet().removeIf(disk -> disk < whole.getLast().disk() && !listed.contains(disk))) {
+        if (!whole.isEmpty()
+                && byDisk.keySet().removeIf(disk -> disk < whole.getLast().disk() && !listed.contains(disk))) {
             reindex(byDisk);
         }
     }
@@ -149,7 +151,8 @@ public final class Directory implements DiskDirectory {
     public boolean isRetired(int disk) {
         // Records come in order, so one that is missing before another has been erased.
         Map.Entry<Integer, NodeRecord> next = index.byDisk().ceilingEntry(disk);
-        return next != null && (next.getKey() != disk || next.getValue().standing().isRetired());
+        return next != null
+                && (next.getKey() != disk || next.getValue().standing().isRetired());
     }
 
     @Override

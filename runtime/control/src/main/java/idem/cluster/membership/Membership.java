@@ -165,9 +165,9 @@ public final class Membership {
         seats.mark().learn(draws);
         seats.mark().raiseAndSync(mark);
         if (latest.equals(whole)) {
- directory.dropErased(whole.changed());
- directory.update(whole.changed(), latest.voters());
- }
+            directory.dropErased(whole.changed());
+            directory.update(whole.changed(), latest.voters());
+        }
         admitted = self;
         listener.joined(self, whole.stamp().history());
         history = whole.stamp().history();
@@ -178,9 +178,9 @@ public final class Membership {
     /** If acting on a view fails, the last one is put back, so that a neighbour sends it again. */
     private void follow(View news) {
         if (news.erasedAt() > news.since()) {
- directory.dropErased(news.changed());
- }
- directory.update(news.changed(), news.voters());
+            directory.dropErased(news.changed());
+        }
+        directory.update(news.changed(), news.voters());
         search.votersAre(news.voters());
         if (!news.voters().equals(transport.grid().voters())) {
             LOG.info("the voters are now {}", news.voters());
@@ -192,7 +192,7 @@ public final class Membership {
         }
         NodeRecord self = directory.latest(Objects.requireNonNull(admitted));
         boolean erased = news.erasedAt() > self.changedAt() && directory.isRetired(self.disk());
- boolean member = self.who().equals(who) && !self.standing().isRetired() && !erased;
+        boolean member = self.who().equals(who) && !self.standing().isRetired() && !erased;
         if (member) {
             List<NodeRecord> live =
                     directory.records().stream().filter(NodeRecord::isLive).toList();

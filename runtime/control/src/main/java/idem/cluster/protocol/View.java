@@ -24,7 +24,8 @@ import java.util.Map;
 public record View(
         Stamp stamp,
         long since,
-        List<NodeRecord> changed, long erasedAt,
+        List<NodeRecord> changed,
+        long erasedAt,
         List<Address> voters,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
@@ -64,8 +65,9 @@ public record View(
 
     /** Returns this view for a node that is at {@code version}, given records that include all that it lacks. */
     public View after(long version, Collection<NodeRecord> records) {
-        List<NodeRecord> news =
-                records.stream().filter(node -> node.changedAt() > version || erasedAt > version).toList();
+        List<NodeRecord> news = records.stream()
+                .filter(node -> node.changedAt() > version || erasedAt > version)
+                .toList();
         return new View(stamp, version, news, erasedAt, voters, plans, identities, tags, lastRun, applied, lineage);
     }
 }

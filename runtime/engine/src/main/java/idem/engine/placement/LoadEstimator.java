@@ -98,9 +98,13 @@ final class LoadEstimator {
         Map<Integer, Double> seen = slownessIn(samples);
         for (Sample sample : samples) {
             // A node without work shows nothing, and would never get any again if it stayed slow.
- // Trying a very slow one again holds the whole run up, so that waits much longer.
-            double memoryNs = SLOWNESS_MEMORY_NS * (seen.containsKey(sample.node) ? 1 : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
-            double target = Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
+            // Trying a very slow one again holds the whole run up, so that waits much longer.
+            double memoryNs = SLOWNESS_MEMORY_NS
+                    * (seen.containsKey(sample.node)
+                            ? 1
+                            : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
+            double target =
+                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
             slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
@@ -123,7 +127,7 @@ final class LoadEstimator {
         lendableCores = Math.max(lendableNs / (double) elapsedNs, PACE_KEPT * lendableCores);
         for (Sample sample : samples) {
             double slowness = seen.getOrDefault(sample.node, 1.0);
- double blamed = Math.sqrt(slowness * excess(slowness));
+            double blamed = Math.sqrt(slowness * excess(slowness));
             for (ShardLoad load : sample.loads) {
                 History history = histories[load.shard()];
                 double kept = Math.exp((double) -load.elapsedNs() / WEIGHT_MEMORY_NS);

@@ -56,8 +56,8 @@ final class Checkpoints {
     private @Nullable Stored stored;
 
     private boolean awaitsPins;
- /** Whether the last layer is only for batches, from an earlier loss. A checkpoint can't have a layer for each loss. */
- private boolean endsInReseal;
+    /** Whether the last layer is only for batches, from an earlier loss. A checkpoint can't have a layer for each loss. */
+    private boolean endsInReseal;
     /** Other shards may wait for these to go, so they must not include a layer that waits for other shards. */
     private long unstoredBytes;
 
@@ -203,7 +203,7 @@ final class Checkpoints {
     private void reseal(Stored last) {
         List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last, _ -> true));
         Stored kept = last;
- if (links.hasLostReceiverSince(last.epoch())) {
+        if (links.hasLostReceiverSince(last.epoch())) {
             byte[] layer = LayerBlob.ofBatches(links.seal());
             kept = endsInReseal ? last.withoutLastLayer() : last;
             endsInReseal = true;
@@ -303,7 +303,7 @@ final class Checkpoints {
         storing.forEach(put -> put.cancel(false));
         openEpoch = 0;
         carriedInto = 0;
- endsInReseal = false;
+        endsInReseal = false;
         unstoredBytes = 0;
         unsealed = null;
         storing = List.of();

@@ -54,8 +54,8 @@ public final class Shard {
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
- // Its host may have missed the view of the epoch in which it got this owner.
- carryCheckpointInto(standing);
+        // Its host may have missed the view of the epoch in which it got this owner.
+        carryCheckpointInto(standing);
     }
 
     public void start(byte[] initialImage) {

@@ -78,7 +78,7 @@ public final class ClusterClient implements AutoCloseable {
     private final Duration patience;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
     private volatile int expectedCores;
- private volatile boolean refusesDoubts = true;
+    private volatile boolean refusesDoubts = true;
 
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
         this.transport = Transport.client(config);
@@ -475,10 +475,15 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Takes the nodes that are yet to come to be like the largest that is live. */
     private int[] coresByNode() {
-        int[] live = awaitMembers(1).live().stream().filter(node -> !node.draining()).mapToInt(node -> node.who().cores()).toArray();
+        int[] live = awaitMembers(1).live().stream()
+                .filter(node -> !node.draining())
+                .mapToInt(node -> node.who().cores())
+                .toArray();
         int largest = IntStream.of(live).max().orElse(1);
         int coming = Math.ceilDiv(Math.max(0, expectedCores - IntStream.of(live).sum()), largest);
-        return IntStream.concat(IntStream.of(live), IntStream.generate(() -> largest).limit(coming)).toArray();
+        return IntStream.concat(
+                        IntStream.of(live), IntStream.generate(() -> largest).limit(coming))
+                .toArray();
     }
 
     private Reply.Watched page(long run, int knownResults, Duration wait) {
