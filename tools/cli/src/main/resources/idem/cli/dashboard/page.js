@@ -60,7 +60,7 @@ function showCluster(cluster) {
       table(nodes.toSorted((a, b) => rank(a) - rank(b)).slice(0, MOST_NODES_LISTED), [
         ['Node', node => element('code', {title: node.machine}, node.address)],
         ['Health', node => pill(toneOf(node), node.health)],
-        ['Role', node => faint(node.role)],
+        ['Role', node => faint(node.server && node.role === 'worker' ? 'server' : node.role)],
         ['Shards', ifHeard(node => count(node.shards)), 'number'],
         ['Busy cores', ifHeard(node => meter(node.busy_cores / node.cores, node.busy_cores.toFixed(1)))],
         ['Heap', ifHeard(node => meter(node.heap_used_bytes / node.heap_max_bytes, bytes(node.heap_used_bytes)))]]));
