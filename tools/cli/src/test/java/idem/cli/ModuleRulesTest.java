@@ -104,12 +104,15 @@ class ModuleRulesTest {
                         "RatisReplica",
                         "BlobFolder",
                         "Node",
+                        "NodeInput",
+                        "ChunkCache",
                         "WarmUp",
                         "WarmUpRun",
                         "Workers",
                         "MemoryGuard",
                         "LogBuffer",
                         "CheckProcess",
+                        "CheckQueue",
                         "Watchdog");
     }
 

@@ -13,6 +13,7 @@ import idem.engine.links.Header;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
@@ -76,7 +77,7 @@ public final class Shard {
     }
 
     /** Takes a packet from another shard, or a node's subscription. One from this node may be only a header, with the {@code rest} in its log. */
-    public void receive(int fromNode, byte[] packet, @Nullable SharedBytes rest, long arrivedNs) {
+    public void receive(int fromNode, byte[] packet, @Nullable SharedBytes rest, Transit transit, long arrivedNs) {
         checkpointer.countPacketFrom(fromNode);
         if (PacketKind.of(packet) == PacketKind.SUBSCRIPTION) {
             for (WordCursor in = new WordCursor(packet).seek(2); in.hasMore(); ) {
@@ -86,6 +87,7 @@ public final class Shard {
         }
         SharedBytes body = rest != null ? rest : SharedBytes.of(packet, Header.BATCH_BYTES);
         if (parts.links.receive(packet, body.length())) {
+            parts.tracer.expect(transit);
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
@@ -156,6 +158,10 @@ public final class Shard {
         return replays.sources();
     }
 
+    public void kept(List<BlobRef> chunks) {
+        parts.results.kept(chunks);
+    }
+
     public void storeAgain(List<BlobRef> blobs) {
         parts.results.storeAgain(blobs);
     }
@@ -199,7 +205,7 @@ public final class Shard {
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.unsaved() > 0;
+        return parts.links.hasTimers() || parts.results.hasTimers();
     }
 
     public boolean isCheckpointDue() {
@@ -300,9 +306,9 @@ public final class Shard {
         parts.tasks.setLacksRoom(lacksRoom);
     }
 
-    /** Says whether its objects must wait for some of their tasks to finish, which needs nothing else. */
-    public boolean hasTooManyTasks() {
-        return parts.tasks.isCrowded();
+    /** Says whether its objects must wait for their tasks or for the storing of their results, which needs no commit. */
+    public boolean isCrowded() {
+        return parts.isCrowded();
     }
 
     public boolean isEmpty() {
@@ -369,7 +375,7 @@ public final class Shard {
 
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
-        return OutcomeReporter.of(parts.index, parts.population);
+        return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
     }
 
     public ObjectSummary glance(Map<String, Double> coresByObject) {

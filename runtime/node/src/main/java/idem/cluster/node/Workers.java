@@ -69,6 +69,7 @@ final class Workers implements AutoCloseable {
                 task -> {
                     var thread = new ProgramThread(task, "worker-" + made.getAndIncrement());
                     thread.setDaemon(true);
+                    thread.allowKernels();
                     onMade.accept(thread);
                     return thread;
                 },
@@ -89,6 +90,11 @@ final class Workers implements AutoCloseable {
 
     Load load(int heapPercentOfInterest) {
         return new Load(guard.weigh(heapPercentOfInterest), ticks.isEmpty() ? 0 : (int) (100 * busyShare));
+    }
+
+    /** See {@link FairPool#block}. */
+    void block(Runnable wait) {
+        pool.block(wait);
     }
 
     RunWorkers share() {
