@@ -56,6 +56,8 @@ public final class NodeJvm {
             // Twice the usual. A program's loops are inlined among its sends, and reload what no longer fits in
             // registers.
             "-XX:LoopUnrollLimit=120",
+            // Netty would take a stack trace for one buffer in 128.
+            "-Dio.netty.leakDetection.level=disabled",
             // Loading classes would otherwise cause a full collection early in the first run.
             "-XX:MetaspaceSize=128m",
             // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
