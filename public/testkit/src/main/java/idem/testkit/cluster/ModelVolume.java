@@ -7,6 +7,7 @@ import idem.cluster.store.RetentionClass;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.engine.ports.Retention;
+import idem.engine.ports.SharedBytes;
 import idem.testkit.simulation.Timeline;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,8 +55,9 @@ final class ModelVolume implements Volume {
         if (draft == null) {
             throw new IllegalStateException("a piece of blob " + write.sha256() + " came out of turn");
         }
-        System.arraycopy(write.piece(), 0, draft, write.offset(), write.piece().length);
-        if (write.offset() + write.piece().length < write.size()) {
+        SharedBytes piece = write.piece();
+        System.arraycopy(piece.array(), piece.start(), draft, write.offset(), piece.length());
+        if (write.offset() + piece.length() < write.size()) {
             drafts.put(write.upload(), draft);
             return;
         }

@@ -60,7 +60,7 @@ class BlobFolderTest {
     @Test
     void aDamagedPieceIsNotConfirmed() {
         BlobRequest.Write write = layer(1, 1_000).writes(1).iterator().next();
-        write.piece()[500] ^= 1;
+        write.piece().array()[500] ^= 1;
         assertThatThrownBy(() -> folder.write(write)).hasMessageContaining("damaged");
         assertThat(filesIn("copies")).isEmpty();
     }

@@ -1,9 +1,11 @@
 package idem.engine.wire;
 
+import idem.engine.ports.SharedBytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A growing array of bytes. */
 public final class ByteSink extends ByteWriter {
@@ -14,7 +16,7 @@ public final class ByteSink extends ByteWriter {
     private final List<Insertion> insertions = new ArrayList<>(0);
 
     /** A large array that belongs at a place in {@link #bytes}. It is copied only once, into the result. */
-    private record Insertion(int at, byte[] content) {}
+    private record Insertion(int at, SharedBytes content) {}
 
     public void clear() {
         end = 0;
@@ -23,12 +25,22 @@ public final class ByteSink extends ByteWriter {
 
     /** As {@link #putBytes}, but a large array is not counted by {@link #size}, and must not change before {@link #toArray}. */
     void insertBytes(byte[] content) {
-        if (content.length < LEAST_INSERTED_BYTES) {
-            putBytes(content);
+        insertBytes(SharedBytes.of(content, 0));
+    }
+
+    void insertBytes(SharedBytes content) {
+        putUnsigned(content.length());
+        if (content.length() < LEAST_INSERTED_BYTES) {
+            append(content.array(), content.start(), content.length());
         } else {
-            putUnsigned(content.length);
             insertions.add(new Insertion(end, content));
         }
+    }
+
+    /** If it ends with a large array, removes and returns that. */
+    @Nullable
+    SharedBytes takeLastInsertion() {
+        return !insertions.isEmpty() && insertions.getLast().at == end ? insertions.removeLast().content : null;
     }
 
     public byte[] toArray() {
@@ -37,12 +49,13 @@ public final class ByteSink extends ByteWriter {
         }
         int size = end;
         for (Insertion insertion : insertions) {
-            size = Math.addExact(size, insertion.content.length);
+            size = Math.addExact(size, insertion.content.length());
         }
         ByteBuffer whole = ByteBuffer.allocate(size);
         int copied = 0;
         for (Insertion insertion : insertions) {
-            whole.put(bytes, copied, insertion.at - copied).put(insertion.content);
+            SharedBytes content = insertion.content;
+            whole.put(bytes, copied, insertion.at - copied).put(content.array(), content.start(), content.length());
             copied = insertion.at;
         }
         return whole.put(bytes, copied, end - copied).array();

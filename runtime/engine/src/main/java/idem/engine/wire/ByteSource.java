@@ -1,5 +1,6 @@
 package idem.engine.wire;
 
+import idem.engine.ports.SharedBytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
@@ -107,6 +108,12 @@ public final class ByteSource {
         int length = count();
         at += length;
         return Arrays.copyOfRange(bytes, at - length, at);
+    }
+
+    /** As {@link #bytes}, but leaves them where they are. */
+    SharedBytes slice() {
+        int length = count();
+        return new SharedBytes(bytes, take(length), length, null);
     }
 
     void expectEnd() {

@@ -2,6 +2,7 @@ package idem.engine.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.engine.ports.SharedBytes;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ enum Leaf implements Shape {
     DOUBLE(double.class, Double.class),
     STRING(String.class),
     BYTES(byte[].class),
+    SLICE(SharedBytes.class),
     INTS(int[].class),
     LONGS(long[].class);
 
@@ -47,6 +49,7 @@ enum Leaf implements Shape {
             case DOUBLE -> out.putSigned(Double.doubleToLongBits((Double) value));
             case STRING -> out.insertBytes(((String) value).getBytes(UTF_8));
             case BYTES -> out.insertBytes((byte[]) value);
+            case SLICE -> out.insertBytes((SharedBytes) value);
             case INTS -> {
                 out.putUnsigned(((int[]) value).length);
                 for (int element : (int[]) value) {
@@ -75,6 +78,7 @@ enum Leaf implements Shape {
             case DOUBLE -> Double.longBitsToDouble(in.signed());
             case STRING -> new String(in.bytes(), UTF_8);
             case BYTES -> in.bytes();
+            case SLICE -> in.slice();
             case INTS -> {
                 int[] elements = new int[in.count()];
                 for (int i = 0; i < elements.length; i++) {
@@ -105,6 +109,7 @@ enum Leaf implements Shape {
             case DOUBLE -> 0d;
             case STRING -> "";
             case BYTES -> new byte[0];
+            case SLICE -> SharedBytes.of(new byte[0], 0);
             case INTS -> new int[0];
             case LONGS -> new long[0];
         };
@@ -116,6 +121,7 @@ enum Leaf implements Shape {
             case BOOLEAN -> !(Boolean) value;
             case BYTE, SHORT, INT, LONG -> ((Number) value).longValue() == 0;
             case STRING -> ((String) value).isEmpty();
+            case SLICE -> ((SharedBytes) value).length() == 0;
             case CHAR, FLOAT, DOUBLE, BYTES, INTS, LONGS -> Objects.deepEquals(value, absent());
         };
     }

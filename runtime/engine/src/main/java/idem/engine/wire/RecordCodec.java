@@ -1,9 +1,11 @@
 package idem.engine.wire;
 
+import idem.engine.ports.SharedBytes;
 import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record, or any record of a sealed interface, as its declared types dictate. No class name is sent, so bytes
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  * boolean, char            a varint of the value
  * enum                     the constant's {@link Tag}, or else its ordinal
  * String, byte[]           length, bytes (UTF-8)
+ * SharedBytes              the same; decoding leaves them where they are
  * int[], long[]            length, elements
  * List, Set                size, elements in iteration order
  * Map, SortedMap           size, then each key and value (a SortedMap is in natural order)
@@ -54,6 +57,17 @@ public final class RecordCodec<T> {
         ByteSink out = new ByteSink();
         shape.write(value, out, 0);
         return out.toArray();
+    }
+
+    /** An encoding that is its {@code head}, and then any {@code rest}. */
+    public record Parts(byte[] head, @Nullable SharedBytes rest) {}
+
+    /** As {@link #encode}, but a large array that ends the value is not copied. */
+    public Parts encodeInParts(T value) {
+        ByteSink out = new ByteSink();
+        shape.write(value, out, 0);
+        SharedBytes rest = out.takeLastInsertion();
+        return new Parts(out.toArray(), rest);
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import idem.engine.ports.SharedBytes;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -102,5 +103,24 @@ class RecordCodecTest {
         byte[] endless = new byte[1_000_000];
         Arrays.fill(endless, (byte) 1);
         assertThrows(MalformedException.class, () -> RecordCodec.of(Chain.class).decode(endless));
+    }
+
+    record Piece(int offset, SharedBytes bytes) {}
+
+    @Test
+    void aSliceIsCopiedNeitherToBeSentNorToBeRead() {
+        byte[] blob = new byte[20_000];
+        new Random(1).nextBytes(blob);
+        RecordCodec<Piece> codec = RecordCodec.of(Piece.class);
+        var piece = new Piece(7, new SharedBytes(blob, 7, 10_000, null));
+
+        RecordCodec.Parts parts = codec.encodeInParts(piece);
+        byte[] whole = parts.rest().copyAfter(parts.head());
+        SharedBytes read = codec.decode(whole).bytes();
+
+        assertThat(parts.rest().array()).isSameAs(blob);
+        assertThat(whole).isEqualTo(codec.encode(piece));
+        assertThat(read.array()).isSameAs(whole);
+        assertThat(read.copyAfter(new byte[0])).isEqualTo(Arrays.copyOfRange(blob, 7, 10_007));
     }
 }

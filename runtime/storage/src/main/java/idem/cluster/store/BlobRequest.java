@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.SharedBytes;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ public sealed interface BlobRequest {
     /** Names the disk that is meant, since another may have taken its address. */
     record Addressed(int disk, BlobRequest request) {}
 
-    /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. */
+    /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. The bytes come last, so that they are sent straight from the blob. */
     record Write(
             long upload,
             RetentionClass shelf,
@@ -21,8 +22,8 @@ public sealed interface BlobRequest {
             int size,
             int offset,
             int checksum,
-            byte[] piece,
-            @Nullable ResultLabel label)
+            @Nullable ResultLabel label,
+            SharedBytes piece)
             implements BlobRequest {}
 
     record Read(String sha256, int size, int offset) implements BlobRequest {}

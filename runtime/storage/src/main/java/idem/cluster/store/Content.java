@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.SharedBytes;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -24,12 +25,13 @@ record Content(
     }
 
     static byte[] pieceAt(byte[] bytes, int offset) {
-        return cut(bytes, offset, BlobRequest.PIECE_BYTES);
+        int length = Math.min(BlobRequest.PIECE_BYTES, bytes.length - offset);
+        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
     }
 
-    static int checksum(byte[] piece) {
+    static int checksum(SharedBytes piece) {
         CRC32C crc = new CRC32C();
-        crc.update(piece);
+        crc.update(piece.array(), piece.start(), piece.length());
         return (int) crc.getValue();
     }
 
@@ -42,17 +44,12 @@ record Content(
 
     /** Cuts one piece of an upload. An empty blob has one, empty, piece. */
     BlobRequest.Write write(long upload, int offset, int mostBytes) {
-        byte[] piece = cut(bytes, offset, mostBytes);
+        var piece = new SharedBytes(bytes, offset, Math.min(mostBytes, bytes.length - offset), null);
         return new BlobRequest.Write(
-                upload, shelf, sha256, bytes.length, offset, checksum(piece), piece, offset == 0 ? label : null);
+                upload, shelf, sha256, bytes.length, offset, checksum(piece), offset == 0 ? label : null, piece);
     }
 
     long syncAllowanceNs() {
         return bytes.length * SYNC_NS_PER_BYTE;
-    }
-
-    private static byte[] cut(byte[] bytes, int offset, int mostBytes) {
-        int length = Math.min(mostBytes, bytes.length - offset);
-        return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
     }
 }

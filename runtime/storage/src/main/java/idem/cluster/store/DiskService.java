@@ -204,7 +204,7 @@ final class DiskService implements RequestHandler {
             refusedNs = disks.loop().nanoTime();
             throw e;
         }
-        if (piece.offset() + piece.piece().length == piece.size()) {
+        if (piece.offset() + piece.piece().length() == piece.size()) {
             refusedNs = null;
         }
     }

@@ -78,9 +78,9 @@ final class Disks {
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */
     CompletableFuture<BlobAnswer> ask(Disk disk, BlobRequest request, Duration timeout) {
-        byte[] body = REQUESTS.encode(new BlobRequest.Addressed(disk.id(), request));
+        RecordCodec.Parts body = REQUESTS.encodeInParts(new BlobRequest.Addressed(disk.id(), request));
         return transport
-                .request(disk.address(), Service.BLOBS, request.getClass(), body, timeout)
+                .request(disk.address(), Service.BLOBS, request.getClass(), body.head(), body.rest(), timeout)
                 .thenApply(ANSWERS::decode)
                 .handle((answer, error) -> {
                     if (error != null) {

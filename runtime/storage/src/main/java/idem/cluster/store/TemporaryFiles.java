@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.engine.ports.SharedBytes;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -104,8 +105,9 @@ final class TemporaryFiles {
                     throw new IOException(path + " was cut short while it was being written");
                 }
                 file.seek(write.offset());
-                file.write(write.piece());
-                writtenBytes = Math.max(writtenBytes, (long) write.offset() + write.piece().length);
+                SharedBytes piece = write.piece();
+                file.write(piece.array(), piece.start(), piece.length());
+                writtenBytes = Math.max(writtenBytes, (long) write.offset() + piece.length());
                 writtenNs = nanoClock.getAsLong();
                 if (writtenBytes < write.size()) {
                     return null;

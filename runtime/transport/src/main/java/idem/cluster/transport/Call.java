@@ -1,10 +1,18 @@
 package idem.cluster.transport;
 
+import idem.engine.ports.SharedBytes;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request on its way.
  *
+ * @param rest follows the body, and never changes; the receiver gets one array
  * @param onAnswer is run when the answer comes, even if the caller has given up by then
  */
-public record Call(Service service, byte[] body, CompletableFuture<byte[]> answer, Runnable onAnswer) {}
+public record Call(
+        Service service,
+        byte[] body,
+        @Nullable SharedBytes rest,
+        CompletableFuture<byte[]> answer,
+        Runnable onAnswer) {}

@@ -81,6 +81,10 @@ public record Frame(
         return new Frame(kind, service, label, other, envelope, linger, rest);
     }
 
+    Frame followedBy(@Nullable SharedBytes more) {
+        return new Frame(kind, service, label, body, envelope, linger, more);
+    }
+
     /** Returns the frame as its receiver gets it. */
     public Frame whole() {
         return rest == null ? this : new Frame(kind, service, label, rest.copyAfter(body), envelope, linger, null);

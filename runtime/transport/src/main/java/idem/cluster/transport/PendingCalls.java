@@ -44,7 +44,8 @@ public final class PendingCalls {
                 remember(number, onAnswer);
             }
         });
-        return Frame.ofCall(Frame.Kind.REQUEST, call.service(), number, call.body());
+        return Frame.ofCall(Frame.Kind.REQUEST, call.service(), number, call.body())
+                .followedBy(call.rest());
     }
 
     public void complete(Frame frame) {

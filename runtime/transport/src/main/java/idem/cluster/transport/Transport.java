@@ -233,13 +233,20 @@ public final class Transport implements AutoCloseable {
 
     /** Does the same for one {@code kind} of a service's requests, which may be slow where its others are not. */
     public CompletableFuture<byte[]> request(Address to, Service service, Object kind, byte[] body, Duration timeout) {
+        return request(to, service, kind, body, null, timeout);
+    }
+
+    /** Does the same for a body that goes on in the {@code rest}, which must never change. */
+    public CompletableFuture<byte[]> request(
+            Address to, Service service, Object kind, byte[] body, @Nullable SharedBytes rest, Duration timeout) {
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
         long askedNs = loop.nanoTime();
-        var call = new Call(service, body, answer, () -> roundTrips.answered(to, service, kind, askedNs));
+        var call = new Call(service, body, rest, answer, () -> roundTrips.answered(to, service, kind, askedNs));
 
         if (to.equals(self.address())) {
+            byte[] whole = rest == null ? body : rest.copyAfter(body);
             loop.execute(() -> {
-                var _ = handlers.answer(self, service, body).whenComplete((reply, error) -> {
+                var _ = handlers.answer(self, service, whole).whenComplete((reply, error) -> {
                     call.onAnswer().run();
                     var _ = error == null ? answer.complete(reply) : answer.completeExceptionally(error);
                 });
