@@ -70,7 +70,7 @@ final class Leader {
         }
     }
 
-    private CompletableFuture<?> propose(RunCommand command) {
+    CompletableFuture<?> propose(RunCommand command) {
         List<BlobRef> lacking = command instanceof RunCommand.Save save
                 ? save.results().stream()
                         .filter(cluster.lacksCopies)

@@ -90,11 +90,13 @@ final class ShardMover {
                         RunCommand.Cause.PLACEMENT));
     }
 
-    /** Gives up the moves that are being prepared, and replaces the owners that are lost. */
-    void recover(EpochContext now, long nowNs) {
+    /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
+    void recover(EpochContext now, boolean checkpointing, long nowNs) {
         lending.hurry(nowNs);
         abandonMoves();
-        evacuate(now);
+        List<RunCommand.Move> moves = evacuation(now);
+        propose(new RunCommand.Reassign(
+                now.course().epoch(), moves, checkpointing && now.epoch().hasSurvivorsOf(moves)));
     }
 
     void abandonMoves() {
@@ -108,17 +110,22 @@ final class ShardMover {
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */
     void evacuate(EpochContext now) {
-        ExecutionState course = now.course();
-        move(
-                course,
-                now.rebalancer().house(now.nodes(), pool.admitted(), standbys.successors(course)).entrySet().stream()
-                        .map(home -> new RunCommand.Move(
-                                home.getKey(),
-                                home.getValue(),
-                                pool.isLive(now.nodes()[home.getKey()])
-                                        ? RunCommand.Cause.PLACEMENT
-                                        : RunCommand.Cause.LOST_NODE))
-                        .toList());
+        move(now.course(), evacuation(now));
+    }
+
+    private List<RunCommand.Move> evacuation(EpochContext now) {
+        return now
+                .rebalancer()
+                .house(now.nodes(), pool.admitted(), standbys.successors(now.course()))
+                .entrySet()
+                .stream()
+                .map(home -> new RunCommand.Move(
+                        home.getKey(),
+                        home.getValue(),
+                        pool.isLive(now.nodes()[home.getKey()])
+                                ? RunCommand.Cause.PLACEMENT
+                                : RunCommand.Cause.LOST_NODE))
+                .toList();
     }
 
     void nameSuccessors(EpochContext now) {
@@ -163,10 +170,13 @@ final class ShardMover {
     }
 
     private void move(ExecutionState course, List<RunCommand.Move> moves) {
-        var command = new RunCommand.Reassign(course.epoch(), moves);
+        propose(new RunCommand.Reassign(course.epoch(), moves));
+    }
+
+    private void propose(RunCommand.Reassign command) {
         LOG.log(
                 Level.DEBUG,
-                () -> "epoch " + course.epoch() + " moves " + moves.size() + " shards: " + command.cause());
+                () -> "epoch " + command.epoch() + " moves " + command.moves().size() + " shards: " + command.cause());
         proposer.decide(command);
     }
 }

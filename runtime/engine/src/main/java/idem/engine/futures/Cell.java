@@ -75,9 +75,19 @@ public final class Cell extends NamedFuture<Object> {
         void hurry();
     }
 
+    /** A future that has no cell until it is asked for one. */
+    public interface Lazy {
+        Cell cell();
+    }
+
     Cell(FutureTable table, FutureName name) {
         super(name.caller(), name.number());
         this.table = table;
+    }
+
+    /** Returns the cell of a future that a program holds. */
+    public static Cell of(NamedFuture<?> future) {
+        return future instanceof Cell cell ? cell : ((Lazy) future).cell();
     }
 
     @Override
