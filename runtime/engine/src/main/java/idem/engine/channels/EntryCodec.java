@@ -2,6 +2,7 @@ package idem.engine.channels;
 
 import idem.engine.wire.ByteSource;
 import idem.engine.wire.ByteWriter;
+import idem.engine.wire.Columns;
 
 /**
  * Packs entries for the network or a disk, where a byte costs far more than here. The requests of a run are much alike, as
@@ -11,7 +12,7 @@ import idem.engine.wire.ByteWriter;
  * <pre>
  * entries = (count, that many words as they are, table)*     a table's first row is the end of those words
  * table   = 0 | rows, stride, block*
- * block   = each column of up to 128 rows, as ByteWriter writes it
+ * block   = up to 128 rows, as Columns writes them
  * </pre>
  */
 public final class EntryCodec {
@@ -60,9 +61,7 @@ public final class EntryCodec {
             int rows = in.below(to - at + 1);
             int stride = rows == 0 ? 0 : in.below(MOST_STRIDE + 1);
             for (int row = 0; row < rows; row += BLOCK_ROWS) {
-                for (int column = 0; column < stride; column++) {
-                    in.getColumn(words, at + row * stride + column, Math.min(BLOCK_ROWS, rows - row), stride);
-                }
+                Columns.read(in, words, at + row * stride, Math.min(BLOCK_ROWS, rows - row), stride);
             }
             at += rows * stride;
         }
@@ -84,9 +83,7 @@ public final class EntryCodec {
             int rows = in.seek(start + Integer.BYTES * (plainEnd - at)).below(count - plainEnd + 1);
             int stride = rows == 0 ? 0 : in.below(MOST_STRIDE + 1);
             for (int row = 0; row < rows; row += BLOCK_ROWS) {
-                for (int column = 0; column < stride; column++) {
-                    in.skipColumn(Math.min(BLOCK_ROWS, rows - row));
-                }
+                Columns.skip(in, Math.min(BLOCK_ROWS, rows - row), stride);
             }
             at = plainEnd + rows * stride;
             if (entry < at) {
@@ -107,9 +104,7 @@ public final class EntryCodec {
         out.putUnsigned(rows);
         out.putUnsigned(stride);
         for (int row = 0; row < rows; row += BLOCK_ROWS) {
-            for (int column = 0; column < stride; column++) {
-                out.putColumn(words, from + row * stride + column, Math.min(BLOCK_ROWS, rows - row), stride);
-            }
+            Columns.write(words, from + row * stride, Math.min(BLOCK_ROWS, rows - row), stride, out);
         }
     }
 }

@@ -14,6 +14,14 @@ final class StreamHash {
     private static final long[] WEIGHTS =
             LongStream.range(0, BLOCK_WORDS).map(StreamHash::weight).toArray();
 
+    private static final long[] WEIGHTS_BEFORE = new long[BLOCK_WORDS + 1];
+
+    static {
+        for (int i = 0; i < BLOCK_WORDS; i++) {
+            WEIGHTS_BEFORE[i + 1] = WEIGHTS_BEFORE[i] + WEIGHTS[i];
+        }
+    }
+
     private StreamHash() {}
 
     /** Hashes the first so many {@code positions} of the entries from index {@code first} on, which start at {@code position}. */
@@ -50,9 +58,9 @@ final class StreamHash {
     }
 
     private static long weigh(int[] words, int from, int offset, int length, long salt) {
-        long sum = 0;
+        long sum = salt * (WEIGHTS_BEFORE[offset + length] - WEIGHTS_BEFORE[offset]);
         for (int i = 0; i < length; i++) {
-            sum += (words[from + i] + salt) * WEIGHTS[offset + i];
+            sum += words[from + i] * WEIGHTS[offset + i];
         }
         return sum;
     }

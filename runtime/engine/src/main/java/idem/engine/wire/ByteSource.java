@@ -1,17 +1,16 @@
 package idem.engine.wire;
 
 import idem.engine.ports.SharedBytes;
-import java.nio.ByteBuffer;
+import idem.engine.snapshot.ArrayBytes;
 import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /** Reads what a {@link ByteWriter} wrote, and trusts none of it. */
 public final class ByteSource {
     /** From this many on, a bulk copy repays the cost of setting it up. */
-    static final int LEAST_BULK_WORDS = 48;
+    private static final int LEAST_BULK_WORDS = 16;
 
-    private final byte[] bytes;
+    final byte[] bytes;
     private int at;
 
     public ByteSource(byte[] bytes) {
@@ -38,32 +37,13 @@ public final class ByteSource {
     public void getWords(int[] words, int from, int to) {
         int count = to - from;
         int start = take(Math.multiplyExact(count, Integer.BYTES));
-        if (count < LEAST_BULK_WORDS) {
+        if (!isBulk(count)) {
             for (int i = 0; i < count; i++) {
                 words[from + i] = (int) ByteWriter.INT.get(bytes, start + Integer.BYTES * i);
             }
         } else {
-            asWords(bytes, start, count).get(words, from, count);
+            ArrayBytes.copy(bytes, start, words, (long) Integer.BYTES * from, (long) Integer.BYTES * count);
         }
-    }
-
-    /** Reads what {@link ByteWriter#putColumn} wrote. Three bytes at least must have come before it. */
-    public void getColumn(int[] words, int from, int rows, int stride) {
-        int width = below(Integer.BYTES + 1);
-        // A difference is read as the top of the four bytes that end with it, which gives it its sign.
-        int next = take(width * rows) + width - Integer.BYTES;
-        int unusedBits = Integer.SIZE - Byte.SIZE * width;
-        byte[] in = bytes;
-        int word = words[from - stride];
-        for (int to = from, stop = from + rows * stride; to < stop; to += stride, next += width) {
-            word += width == 0 ? 0 : (int) ByteWriter.INT.get(in, next) >> unusedBits;
-            words[to] = word;
-        }
-    }
-
-    /** Moves past what {@link #getColumn} would read. */
-    public void skipColumn(int rows) {
-        var _ = take(below(Integer.BYTES + 1) * rows);
     }
 
     public long unsigned() {
@@ -126,14 +106,13 @@ public final class ByteSource {
         return new MalformedException(problem + ", at byte " + at + " of " + bytes.length);
     }
 
-    static IntBuffer asWords(byte[] array, int start, int count) {
-        return ByteBuffer.wrap(array, start, Integer.BYTES * count)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asIntBuffer();
+    /** Says whether so many words are copied as they lie in memory. */
+    static boolean isBulk(int words) {
+        return words >= LEAST_BULK_WORDS && ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Moves past {@code count} bytes, and returns where they start. */
-    private int take(int count) {
+    int take(int count) {
         if (count < 0 || count > bytes.length - at) {
             throw malformed("the message is cut short");
         }

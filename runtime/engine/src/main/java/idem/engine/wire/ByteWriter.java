@@ -1,5 +1,6 @@
 package idem.engine.wire;
 
+import idem.engine.snapshot.ArrayBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -66,32 +67,14 @@ public abstract class ByteWriter {
     public final void putWords(int[] words, int from, int to) {
         int count = to - from;
         reserve(Math.multiplyExact(count, Integer.BYTES));
-        if (count < ByteSource.LEAST_BULK_WORDS) {
+        if (!ByteSource.isBulk(count)) {
             for (int i = 0; i < count; i++) {
                 INT.set(bytes, end + Integer.BYTES * i, words[from + i]);
             }
         } else {
-            ByteSource.asWords(bytes, end, count).put(words, from, count);
+            ArrayBytes.copy(words, (long) Integer.BYTES * from, bytes, end, (long) Integer.BYTES * count);
         }
         end += Integer.BYTES * count;
-    }
-
-    /**
-     * Writes {@code rows} words that are {@code stride} apart, each as its difference from the word so far before it. First
-     * comes how many bytes each takes, which is as few as suit them all.
-     */
-    public final void putColumn(int[] words, int from, int rows, int stride) {
-        int width = widthOf(words, from, rows, stride);
-        putUnsigned(width);
-        reserve(width * rows + Integer.BYTES);
-        byte[] out = bytes;
-        int last = words[from - stride];
-        for (int next = end, stop = next + width * rows, at = from; next < stop; next += width, at += stride) {
-            int word = words[at];
-            INT.set(out, next, word - last);
-            last = word;
-        }
-        end += width * rows;
     }
 
     public final void putBytes(byte[] content) {
@@ -106,18 +89,7 @@ public abstract class ByteWriter {
         end += count;
     }
 
-    private static int widthOf(int[] words, int from, int rows, int stride) {
-        int bits = 0;
-        int last = words[from - stride];
-        for (int at = from, stop = from + rows * stride; at < stop && bits >>> 24 == 0; at += stride) {
-            int difference = words[at] - last;
-            bits |= (difference << 1) ^ (difference >> 31);
-            last += difference;
-        }
-        return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(bits), Byte.SIZE);
-    }
-
-    private void reserve(int more) {
+    final void reserve(int more) {
         if (bytes.length - end < more) {
             makeRoom(more);
         }
