@@ -166,6 +166,7 @@ final class LeaderClient {
             era = status.era();
             directory.clear();
         }
+        directory.dropErased(status.nodes());
         directory.update(status.nodes(), status.voters());
     }
 
