@@ -25,6 +25,11 @@ public final class NodeJvm {
 
     private static final int LEAST_YOUNG_MIB = 192;
 
+    /** But each young collection looks at every 64 KiB of the old generation, so a large heap must have them less often. */
+    private static final int HEAP_PER_YOUNG = 8;
+
+    private static final int MOST_YOUNG_MIB_PER_CORE = 256;
+
     /** What a node with one core touches as it starts, if it has its machine to itself, and if it is one of several. */
     private static final int OWN_TOUCHED_MIB = 1792;
 
@@ -152,9 +157,13 @@ public final class NodeJvm {
     }
 
     private static List<String> sharedHeap(int heapMiB, int cores) {
+        int youngMiB = Math.clamp(
+                heapMiB / HEAP_PER_YOUNG,
+                Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores),
+                MOST_YOUNG_MIB_PER_CORE * cores);
         return List.of(
                 "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
-                "-Xmn" + Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores)) + "m");
+                "-Xmn" + Math.min(heapMiB / 5, youngMiB) + "m");
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */
