@@ -7,6 +7,7 @@
 
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-transport</artifactId></dependency>
+    <dependency><groupId>org.pcollections</groupId><artifactId>pcollections</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

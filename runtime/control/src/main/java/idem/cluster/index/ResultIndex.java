@@ -48,7 +48,9 @@ public final class ResultIndex implements ResultNames {
     private final Predicate<SavedResult> hasCopy;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
-    private final Set<RunListing> labelled = ConcurrentHashMap.newKeySet();
+
+    /** The hashes under which results have been labelled and synced, until they are confirmed. */
+    private final Map<ResultLabel, String> labelled = new ConcurrentHashMap<>();
 
     /** What is known of each run, by its identity. Unlike a position, it does not go back when the ledger has. */
     private final Map<String, Knowledge> knowledge = new ConcurrentHashMap<>();
@@ -178,9 +180,9 @@ public final class ResultIndex implements ResultNames {
         List<SavedResult> result = List.of(new SavedResult(label.name(), blob));
         RunListing listing = new RunListing(label.run(), label.runIdentity(), null, null, List.of(), result);
         // A run that waits for space offers its results again and again.
-        if (!labelled.contains(listing)) {
+        if (!blob.sha256().equals(labelled.get(label))) {
             keep(List.of(listing));
-            labelled.add(listing);
+            labelled.put(label, blob.sha256());
         }
     }
 
@@ -291,6 +293,9 @@ public final class ResultIndex implements ResultNames {
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
+            listing.confirmed()
+                    .forEach(result ->
+                            labelled.remove(new ResultLabel(listing.number(), listing.identity(), result.name())));
             Knowledge run = knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge());
             if (update.doubt() == IndexUpdate.Doubt.DISPUTED) {
                 run.dispute(listing.unconfirmed(), hasCopy);

@@ -1,8 +1,10 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.CopyStatus;
+import idem.cluster.store.BlobTable;
 import idem.cluster.store.ReplicationPolicy;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -13,11 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the blobs that are short of copies or out of reach, by the ledger and by what repair has found on the disks. That
- * takes a pass over all results, so it is done off the control thread, and only when something has changed.
+ * can take long, so it is done off the control thread, and only when something has changed.
  */
 final class CopyCensus {
     /** @param unreachable the hashes of the blobs that have no sound copy on a live node */
@@ -31,11 +34,13 @@ final class CopyCensus {
 
     private final Term term;
     private final CurrentPolicy policy;
+    private final BlobTracker blobs;
     private volatile Map<String, Set<Integer>> lacking = Map.of();
     private @Nullable Basis basis;
     private CompletableFuture<Count> latest = new CompletableFuture<>();
 
-    CopyCensus(Term term, CurrentPolicy policy) {
+    CopyCensus(Term term, CurrentPolicy policy, BlobTracker blobs) {
+        this.blobs = blobs;
         this.term = term;
         this.policy = policy;
     }
@@ -55,11 +60,24 @@ final class CopyCensus {
         return latest.thenApplyAsync(count -> count, term.loop());
     }
 
-    private static Count count(Ledger ledger, Basis basis) {
-        Set<String> unreachable = new HashSet<>();
+    private Count count(Ledger ledger, Basis basis) {
+        BlobTable table = blobs.of(ledger);
+        Set<Set<Integer>> doubtedGroups = basis.lacking.keySet().stream()
+                .map(sha256 -> Set.copyOf(table.holdersOf(sha256)))
+                .collect(Collectors.toSet());
         Map<List<Integer>, Boolean> isQuorum = new HashMap<>();
+        List<BlobRef> doubted = table.groups().stream()
+                .filter(group -> doubtedGroups.contains(Set.copyOf(group.holders()))
+                        || !basis.policy
+                                .quorum()
+                                .isMetBy(group.holders().stream()
+                                        .filter(basis.policy::isLive)
+                                        .toList()))
+                .flatMap(BlobTable.Group::blobs)
+                .toList();
+        Set<String> unreachable = new HashSet<>();
         int underReplicated = 0;
-        for (BlobRef blob : ledger.durableBlobs()) {
+        for (BlobRef blob : doubted) {
             Set<Integer> without = basis.lacking.getOrDefault(blob.sha256(), Set.of());
             List<Integer> sound = blob.holders().stream()
                     .filter(disk -> basis.policy.isLive(disk) && !without.contains(disk))

@@ -5,6 +5,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.WatermarkStore;
 import idem.cluster.health.Health;
+import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Roster;
@@ -45,6 +46,7 @@ public final class Leadership implements BlobCatalogue {
     private final Registrar registrar;
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
+    private final BlobTracker blobs = new BlobTracker();
     private final CopyCensus census;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
@@ -80,7 +82,7 @@ public final class Leadership implements BlobCatalogue {
         });
         this.clock = new AwakeClock(loop.nanoTime());
         this.policy = new CurrentPolicy(term, calls.era().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
-        this.census = new CopyCensus(term, policy);
+        this.census = new CopyCensus(term, policy, blobs);
         this.confirmations = new SaveConfirmer(term, holders, policy);
         this.seats = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
@@ -189,7 +191,7 @@ public final class Leadership implements BlobCatalogue {
                                     recovery.surelyForgotten(ledger).isPresent());
                             return term.loop()
                                     .offload(() -> new Wanted(
-                                            ledger.durableBlobs(),
+                                            blobs.of(ledger),
                                             ledger.layers(),
                                             ledger.running().stream()
                                                     .map(RunRecord::id)
@@ -254,10 +256,11 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private Reply locate(Ledger ledger, String sha256) {
-        return new Reply.Located(
-                Stream.concat(ledger.holdersOf(sha256).stream(), layerCopies.getOrDefault(sha256, List.of()).stream())
-                        .distinct()
-                        .toList());
+        return new Reply.Located(Stream.concat(
+                        blobs.of(ledger).holdersOf(sha256).stream(),
+                        layerCopies.getOrDefault(sha256, List.of()).stream())
+                .distinct()
+                .toList());
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {

@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
@@ -33,6 +34,7 @@ final class RecoveryHandler {
 
     private final Term term;
     private final ClusterGeneration era;
+    private final IndexFeed feed = new IndexFeed();
 
     /** What each process last said of its index, as far as that went beyond the ledger. */
     private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
@@ -101,7 +103,7 @@ final class RecoveryHandler {
         Ledger ledger = term.ledger();
         return term.loop().offload(() -> {
             reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
-            return new Reply.IndexUpdates(IndexUpdate.between(request.held(), ledger));
+            return new Reply.IndexUpdates(feed.between(request.held(), ledger));
         });
     }
 

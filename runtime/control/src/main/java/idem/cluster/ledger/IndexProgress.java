@@ -1,9 +1,8 @@
 package idem.cluster.ledger;
 
 import idem.engine.run.Phase;
-import idem.engine.run.SavedResult;
+import idem.engine.run.ResultList;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * How much a disk knows of a run. A sound control group never knows less.
@@ -37,10 +36,6 @@ public record IndexProgress(
     }
 
     private static boolean lacksAny(RunRecord run, Set<String> names) {
-        return !names.isEmpty()
-                && !run.state().results().stream()
-                        .map(SavedResult::name)
-                        .collect(Collectors.toSet())
-                        .containsAll(names);
+        return ResultList.find(names, run.state().results()).size() < names.size();
     }
 }

@@ -129,15 +129,6 @@ public record Ledger(
         return List.copyOf(blobs.values());
     }
 
-    /** Returns every holder that {@link #durableBlobs} lists for some content, since repair relies on any of them. */
-    public List<Integer> holdersOf(String sha256) {
-        return namedBlobs()
-                .filter(blob -> blob.sha256().equals(sha256))
-                .flatMap(blob -> locate(blob).holders().stream())
-                .distinct()
-                .toList();
-    }
-
     private Stream<BlobRef> namedBlobs() {
         Stream<BlobRef> results = runs.stream()
                 .flatMap(run -> run.state().results().stream())
@@ -219,7 +210,10 @@ public record Ledger(
         Ledger next = with(advanced);
         return advanced.isRunning()
                 ? next
-                : next.withoutOldInput(advanced.id()).withoutUnwantedMoves().withoutOldTraces(advanced.id());
+                : next.withoutOldInput(advanced.id())
+                        .withoutUnwantedMoves(
+                                run(advanced.id()).orElse(advanced).state())
+                        .withoutOldTraces(advanced.id());
     }
 
     /** The input of the latest runs to have stopped stays, so that a run with much the same need not send it again. */
@@ -251,8 +245,16 @@ public record Ledger(
         return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }
 
-    /** A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes. */
-    private Ledger withoutUnwantedMoves() {
+    /**
+     * A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes.
+     * Finding that out takes a pass over all results, which is spared unless repair has moved some of them.
+     */
+    private Ledger withoutUnwantedMoves(RunState ran) {
+        if (ran.withResults(List.of()).durableBlobs().stream()
+                .map(BlobRef::sha256)
+                .noneMatch(moved::containsKey)) {
+            return this;
+        }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
         return new Ledger(version, era, lastRun, roster, runs, wanted, pieces);

@@ -145,7 +145,9 @@ public record RunListing(
     /** Keeps {@code count} of the {@link #results} at most, starting at {@code first}. */
     public RunListing slice(int first, int count) {
         int skipped = Math.max(0, first - confirmed.size());
-        List<SavedResult> sure = confirmed.stream().skip(first).limit(count).toList();
+        List<SavedResult> sure = confirmed.subList(Math.min(first, confirmed.size()), confirmed.size()).stream()
+                .limit(count)
+                .toList();
         return withResults(
                 sure,
                 unconfirmed.stream().skip(skipped).limit(count - sure.size()).toList());

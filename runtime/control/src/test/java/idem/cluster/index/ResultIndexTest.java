@@ -3,6 +3,7 @@ package idem.cluster.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
@@ -55,7 +56,7 @@ class ResultIndexTest {
         catchUp(new ResultIndex(file), ledgerWith(2500));
 
         assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(1000, 1000, 500);
-        assertThat(IndexUpdate.between(new ResultIndex(file).positions(), ledgerWith(2500)))
+        assertThat(new IndexFeed().between(new ResultIndex(file).positions(), ledgerWith(2500)))
                 .isEmpty();
     }
 
@@ -78,7 +79,7 @@ class ResultIndexTest {
     private static void catchUp(ResultIndex index, Ledger ledger) throws IOException {
         List<IndexUpdate> updates;
         do {
-            updates = IndexUpdate.between(index.positions(), ledger);
+            updates = new IndexFeed().between(index.positions(), ledger);
             index.add(updates);
         } while (!updates.isEmpty());
     }

@@ -56,8 +56,8 @@ class LedgerTest {
                 .apply(new Entry.Move("aa", List.of(0, 1, 2)))
                 .apply(new Entry.Trim(0, Set.of("aa")));
 
-        assertThat(ledger.holdersOf("aa")).containsExactly(1, 2);
-        assertThat(ledger.holdersOf("bb")).containsExactly(0, 1);
+        assertThat(new BlobTracker().of(ledger).holdersOf("aa")).containsExactly(1, 2);
+        assertThat(new BlobTracker().of(ledger).holdersOf("bb")).containsExactly(0, 1);
     }
 
     @Test
@@ -144,7 +144,7 @@ class LedgerTest {
         assertThat(many.runs()).isEqualTo(few.runs());
         assertThat(many.runs().getFirst().state().results()).containsExactly(result);
         assertThat(many.moved()).containsOnlyKeys("result");
-        assertThat(many.holdersOf("result")).containsExactly(0, 1, 2, 3);
+        assertThat(new BlobTracker().of(many).holdersOf("result")).containsExactly(0, 1, 2, 3);
     }
 
     @Test
@@ -153,7 +153,7 @@ class LedgerTest {
         Ledger ledger = submit(submit(Ledger.EMPTY, "first", state), "second", state)
                 .apply(new Entry.Move("pack", List.of(3)))
                 .apply(new Entry.Advance(1, new RunCommand.Cancel()));
-        assertThat(ledger.holdersOf("pack")).contains(3);
+        assertThat(new BlobTracker().of(ledger).holdersOf("pack")).contains(3);
     }
 
     @Test

@@ -246,8 +246,11 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
-        return CompletableFuture.completedFuture(
-                new Wanted(List.copyOf(named.values()), List.of(), Set.copyOf(running), disposal));
+        return CompletableFuture.completedFuture(new Wanted(table(), List.of(), Set.copyOf(running), disposal));
+    }
+
+    BlobTable table() {
+        return named.values().stream().reduce(BlobTable.EMPTY, BlobTable::with, (one, _) -> one);
     }
 
     @Override

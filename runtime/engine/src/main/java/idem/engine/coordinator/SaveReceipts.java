@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.run.ResultList;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -48,9 +49,7 @@ final class SaveReceipts {
         Report.Published published = applied.published;
         Map<String, String> lacking = new HashMap<>();
         published.results().forEach(result -> lacking.put(result.name(), result.sha256()));
-        for (int i = saved.size() - 1; i >= 0 && !lacking.isEmpty(); i--) {
-            lacking.remove(saved.get(i).name(), saved.get(i).sha256());
-        }
+        ResultList.find(lacking.keySet(), saved).forEach(result -> lacking.remove(result.name(), result.sha256()));
         if (lacking.isEmpty()) {
             String last = published.results().getLast().name();
             network.toHost(

@@ -3,6 +3,8 @@ package idem.engine.run;
 import java.util.AbstractList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -13,7 +15,7 @@ import org.pcollections.TreePVector;
  * A running run's results, in the order saved and by name. It is immutable, and shares most of its memory with the list that it
  * was made from, so that saving a result takes logarithmic time.
  */
-final class ResultList extends AbstractList<SavedResult> {
+public final class ResultList extends AbstractList<SavedResult> {
     private static final ResultList EMPTY = new ResultList(TreePVector.empty(), HashTreePMap.empty());
 
     private final PVector<SavedResult> results;
@@ -27,6 +29,18 @@ final class ResultList extends AbstractList<SavedResult> {
     /** Takes no time, unless the list has just been read from a snapshot. */
     static ResultList of(List<SavedResult> results) {
         return results instanceof ResultList list ? list : EMPTY.adding(results);
+    }
+
+    /** Finds those of some names that are among {@code results}. It takes a pass over them unless they are a running run's. */
+    public static List<SavedResult> find(Set<String> names, List<SavedResult> results) {
+        return results instanceof ResultList list
+                ? names.stream()
+                        .flatMap(name -> Stream.ofNullable(list.named(name)))
+                        .toList()
+                : results.reversed().stream()
+                        .filter(result -> names.contains(result.name()))
+                        .limit(names.size())
+                        .toList();
     }
 
     @Nullable

@@ -11,13 +11,12 @@ public interface BlobCatalogue {
     /**
      * What the cluster must keep.
      *
-     * @param blobs every blob that must be kept, once, with its current holders: results and outcomes first, then the plans
-     *     and packs of running runs
+     * @param blobs every blob that must be kept, with its current holders
      * @param layers the blobs of the running runs' committed checkpoints, each once
      * @param runningRuns the runs whose checkpoints must be kept
      * @param disposal which of the other durable blobs may be deleted
      */
-    record Wanted(List<BlobRef> blobs, List<BlobRef> layers, Set<Long> runningRuns, Disposal disposal) {}
+    record Wanted(BlobTable blobs, List<BlobRef> layers, Set<Long> runningRuns, Disposal disposal) {}
 
     /**
      * Exceptions to the rule that a blob goes once it has been an orphan for long.

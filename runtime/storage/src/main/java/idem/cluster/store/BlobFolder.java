@@ -56,7 +56,9 @@ public final class BlobFolder implements Volume {
 
     private final TemporaryFiles drafts;
     private final Path copies;
-    private final Map<String, Set<RetentionClass>> shelves = new HashMap<>();
+
+    /** The copies that belong to checkpoints, by their hashes. Each commit goes through them, so they are kept apart from the durable ones. */
+    private final Map<String, Set<RetentionClass>> layers = new HashMap<>();
     /** When each durable blob was written, held or found. A file's own time would move against a clock that is set. */
     private final NavigableMap<String, Long> writtenMs = new ConcurrentSkipListMap<>();
 
@@ -214,7 +216,7 @@ public final class BlobFolder implements Volume {
     public void retainCheckpoints(long run, Retention retention) throws IOException {
         // What a whole epoch has not used is not needed.
         drafts.dropSpares();
-        for (Copy copy : all()) {
+        for (Copy copy : allLayers()) {
             if (copy.shelf instanceof RetentionClass.Checkpoint checkpoint
                     && checkpoint.run() == run
                     && !retention.keeps(checkpoint.epoch(), copy.sha256)) {
@@ -308,7 +310,7 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized List<Long> checkpointedRuns() {
-        return shelves.values().stream()
+        return layers.values().stream()
                 .flatMap(Set::stream)
                 .flatMap(shelf ->
                         shelf instanceof RetentionClass.Checkpoint(long run, int _) ? Stream.of(run) : Stream.empty())
@@ -329,9 +331,10 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized void index(Copy copy) {
-        shelves.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
         if (copy.shelf instanceof RetentionClass.Durable) {
             writtenMs.merge(copy.sha256, nowMs(), (oldMs, nowMs) -> Math.max(oldMs + 1, nowMs));
+        } else {
+            layers.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
         }
     }
 
@@ -346,7 +349,7 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized void forget(Copy copy) {
-        shelves.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
+        layers.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
         if (copy.shelf instanceof RetentionClass.Durable) {
             writtenMs.remove(copy.sha256);
             readBackMs.remove(copy.sha256);
@@ -356,13 +359,15 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized List<Copy> copiesOf(String sha256) {
-        return shelves.getOrDefault(sha256, Set.of()).stream()
+        return Stream.concat(
+                        Stream.of(new RetentionClass.Durable()).filter(_ -> writtenMs.containsKey(sha256)),
+                        layers.getOrDefault(sha256, Set.of()).stream())
                 .map(shelf -> new Copy(sha256, shelf))
                 .toList();
     }
 
-    private synchronized List<Copy> all() {
-        return shelves.keySet().stream()
+    private synchronized List<Copy> allLayers() {
+        return layers.keySet().stream()
                 .flatMap(sha256 -> copiesOf(sha256).stream())
                 .toList();
     }

@@ -2,7 +2,6 @@ package idem.cluster.store;
 
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
-import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,27 +14,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Has the live disks list what they hold, a few at a time and page by page. Only its loop may call it. */
+/**
+ * Has the live disks list what they hold, a few at a time and page by page. While the nodes stay as they are, a survey can find little
+ * but rot, so the more blobs there are, the longer a disk rests. Only its loop may call it.
+ */
 final class DiskLister {
     /** How long a round waits for the surveys that it began. One that takes longer goes on, and is left to a later round. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private static final long REST_NS = TimeUnit.SECONDS.toNanos(3);
+    /** Keeps surveys to a few percent of a core; see journal/an-old-cluster.md. */
+    private static final long QUIET_REST_NS_PER_BLOB = 200_000;
+
     private static final int PER_ROUND = 8;
 
     /**
      * All that one disk held.
      *
-     * @param wantedBefore the blobs that were wanted when it began, by their hashes
+     * @param wantedBefore the blobs that were wanted when it began
      */
-    record Survey(Disk disk, long begunNs, Map<String, BlobRef> wantedBefore, List<BlobAnswer.Stock> pages) {}
+    record Survey(Disk disk, long begunNs, BlobTable wantedBefore, List<BlobAnswer.Stock> pages) {}
 
     private final Disks disks;
     private final Operation<?> life;
     private final DistinctLog log = new DistinctLog();
     private final Map<Integer, Long> endedNs = new HashMap<>();
+    /** Until when each disk may rest, if it has been surveyed since anything last happened. */
+    private final Map<Integer, Long> quietUntilNs = new HashMap<>();
+
     private final Set<Integer> underWay = new HashSet<>();
     private final List<Survey> whole = new ArrayList<>();
+
+    private ReplicationPolicy policy = ReplicationPolicy.EMPTY;
 
     DiskLister(Disks disks, Operation<?> life) {
         this.disks = disks;
@@ -43,21 +53,35 @@ final class DiskLister {
     }
 
     /** Begins the surveys that are due, and soon yields all that have ended since the last call. */
-    CompletableFuture<List<Survey>> next(Map<String, BlobRef> wanted) {
+    CompletableFuture<List<Survey>> next(BlobTable wanted) {
         long nowNs = disks.loop().nanoTime();
+        if (!policy.equals(disks.policy())) {
+            policy = disks.policy();
+            quietUntilNs.clear();
+        }
+        quietUntilNs.values().removeIf(untilNs -> untilNs - nowNs <= 0);
         Function<Disk, Long> ageNs = disk -> nowNs - endedNs.getOrDefault(disk.id(), nowNs - Long.MAX_VALUE);
         List<Disk> due = disks.directory().live().stream()
                 .filter(disk -> !underWay.contains(disk.id()) && ageNs.apply(disk) > REST_NS)
+                .filter(disk -> !quietUntilNs.containsKey(disk.id())
+                        || disks.directory().isDraining(disk.id()))
                 .sorted(Comparator.comparing(ageNs).reversed())
                 .limit(PER_ROUND)
                 .toList();
         due.forEach(disk -> underWay.add(disk.id()));
+        long quietNs = QUIET_REST_NS_PER_BLOB * wanted.hashes().size();
+        due.forEach(disk -> quietUntilNs.put(disk.id(), nowNs + quietNs));
         CompletableFuture<?>[] begun = due.stream()
                 .map(disk -> listAfter("", new Survey(disk, nowNs, wanted, new ArrayList<>())))
                 .toArray(CompletableFuture<?>[]::new);
         return disks.loop()
                 .limit(CompletableFuture.allOf(begun), PATIENCE)
                 .handleAsync((_, _) -> takeWhole(), disks.loop());
+    }
+
+    /** Has a disk surveyed again within a few seconds. */
+    void hurry(Disk disk) {
+        quietUntilNs.remove(disk.id());
     }
 
     private CompletableFuture<Void> listAfter(String hash, Survey survey) {
@@ -74,6 +98,7 @@ final class DiskLister {
                                     return listAfter(last, survey);
                                 }
                             } else {
+                                hurry(disk);
                                 log.report("the disk at " + disk.address()
                                         + " did not list its blobs, and will be asked again");
                             }

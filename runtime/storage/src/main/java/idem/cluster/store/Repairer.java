@@ -83,7 +83,7 @@ public final class Repairer implements AutoCloseable {
     /** The blobs that this round has yet to look at. Those with the fewest copies come first. */
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
-    private Map<String, BlobRef> wantedBefore = Map.of();
+    private BlobTable wantedBefore = BlobTable.EMPTY;
 
     /** Starts at once, and runs until it is closed. */
     public Repairer(Transport transport, DiskDirectory directory, BlobCatalogue catalogue, Loop loop) {
@@ -124,40 +124,61 @@ public final class Repairer implements AutoCloseable {
     }
 
     private void review(List<DiskLister.Survey> surveyed, BlobCatalogue.Wanted wanted) {
-        Map<String, BlobRef> blobs = new LinkedHashMap<>();
-        wanted.blobs().forEach(blob -> blobs.put(blob.sha256(), blob));
+        BlobTable blobs = wanted.blobs();
         Map<String, BlobRef> layers = new LinkedHashMap<>();
         wanted.layers().forEach(layer -> layers.put(layer.sha256(), layer));
-        Predicate<String> isKept = sha256 -> blobs.containsKey(sha256) || layers.containsKey(sha256);
-        lacking.keySet().retainAll(blobs.keySet());
-        unrecorded.keySet().retainAll(blobs.keySet());
+        Predicate<String> isKept = sha256 -> blobs.contains(sha256) || layers.containsKey(sha256);
+        lacking.keySet().retainAll(blobs.hashes());
+        unrecorded.keySet().retainAll(blobs.hashes());
         for (DiskLister.Survey survey : surveyed) {
             note(survey, blobs);
             survey.pages().forEach(page -> collect(survey.disk(), page, isKept, wanted));
         }
         if (!wanted.disposal().halted()) {
-            surveyed.forEach(survey -> trimmer.trim(survey, blobs, this::sound));
+            for (DiskLister.Survey survey : surveyed) {
+                if (trimmer.trim(survey, blobs, this::sound)) {
+                    surveys.hurry(survey.disk());
+                }
+            }
+        }
+        if (!wanted.disposal().givenUp().isEmpty()) {
+            disks.directory().live().forEach(surveys::hurry);
         }
         wantedBefore = blobs;
         bytesByDisk.clear();
-        blobs.values().forEach(blob -> blob.holders().forEach(disk -> count(blob, disk)));
-        failed.retainAll(blobs.keySet());
+        blobs.groups()
+                .forEach(group -> group.holders().forEach(disk -> bytesByDisk.merge(disk, group.bytes(), Long::sum)));
+        failed.retainAll(blobs.hashes());
         catalogue.lacking(lacking.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, holders -> Set.copyOf(holders.getValue()))));
-        CopyRule target = disks.policy().target(DURABLE);
         unreviewed = Stream.concat(
-                        blobs.values().stream()
-                                .filter(blob -> !failed.contains(blob.sha256()) && target.wantsMoreThan(sound(blob)))
+                        shortOfCopies(blobs)
+                                .filter(blob -> !failed.contains(blob.sha256()))
                                 .collect(Collectors.groupingBy(
                                         blob -> sound(blob).size(), TreeMap::new, Collectors.toList()))
                                 .values()
                                 .stream()
                                 .flatMap(List::stream),
-                        failed.stream().map(blobs::get))
+                        failed.stream().map(blobs::find))
                 .toList()
                 .iterator();
         repairMore();
-        layerRepairer.review(surveyed, layers, blobs.keySet());
+        layerRepairer.review(surveyed, layers, blobs.hashes());
+    }
+
+    /** A blob is as well off as its group, unless a survey has missed it. */
+    private Stream<BlobRef> shortOfCopies(BlobTable blobs) {
+        ReplicationPolicy policy = disks.policy();
+        CopyRule target = policy.target(DURABLE);
+        return Stream.concat(
+                blobs.groups().stream()
+                        .filter(group -> target.wantsMoreThan(
+                                group.holders().stream().filter(policy::isLive).toList()))
+                        .flatMap(BlobTable.Group::blobs)
+                        .filter(blob -> !lacking.containsKey(blob.sha256())),
+                lacking.keySet().stream()
+                        .map(blobs::find)
+                        .filter(blob -> blob != null && target.wantsMoreThan(sound(blob))));
     }
 
     private void repairMore() {
@@ -173,7 +194,7 @@ public final class Repairer implements AutoCloseable {
     }
 
     /** Only a blob that was wanted before the survey began counts as lost: a newer one may simply not have arrived. */
-    private void note(DiskLister.Survey survey, Map<String, BlobRef> wanted) {
+    private void note(DiskLister.Survey survey, BlobTable wanted) {
         int disk = survey.disk().id();
         Set<String> held = new HashSet<>();
         Set<String> doubted = new HashSet<>();
@@ -182,22 +203,27 @@ public final class Repairer implements AutoCloseable {
             doubted.addAll(page.doubted());
         }
         catalogue.surveyed(disk, survey.begunNs(), held);
-        for (BlobRef blob : wanted.values()) {
-            boolean sound = held.contains(blob.sha256()) && !doubted.contains(blob.sha256());
-            BlobRef before = survey.wantedBefore().get(blob.sha256());
-            if (sound || (before != null && before.holders().contains(disk))) {
-                mark(lacking, blob, disk, !sound);
+        Predicate<String> isSound = sha256 -> held.contains(sha256) && !doubted.contains(sha256);
+        List.copyOf(lacking.keySet()).stream().filter(isSound).forEach(sha256 -> mark(lacking, sha256, disk, false));
+        survey.wantedBefore()
+                .on(disk)
+                .map(BlobRef::sha256)
+                .filter(sha256 -> !isSound.test(sha256) && wanted.contains(sha256))
+                .forEach(sha256 -> mark(lacking, sha256, disk, true));
+        List.copyOf(unrecorded.keySet()).forEach(sha256 -> mark(unrecorded, sha256, disk, false));
+        for (String sha256 : held) {
+            BlobRef blob = wanted.find(sha256);
+            if (blob != null && !blob.holders().contains(disk) && !doubted.contains(sha256)) {
+                mark(unrecorded, sha256, disk, true);
             }
-            mark(unrecorded, blob, disk, sound && !blob.holders().contains(disk));
         }
     }
 
-    private static void mark(Map<String, Set<Integer>> marks, BlobRef blob, int disk, boolean marked) {
+    private static void mark(Map<String, Set<Integer>> marks, String sha256, int disk, boolean marked) {
         if (marked) {
-            marks.computeIfAbsent(blob.sha256(), _ -> new HashSet<>()).add(disk);
+            marks.computeIfAbsent(sha256, _ -> new HashSet<>()).add(disk);
         } else {
-            marks.computeIfPresent(
-                    blob.sha256(), (_, others) -> others.remove(disk) && others.isEmpty() ? null : others);
+            marks.computeIfPresent(sha256, (_, others) -> others.remove(disk) && others.isEmpty() ? null : others);
         }
     }
 
@@ -299,7 +325,7 @@ public final class Repairer implements AutoCloseable {
                         }
                         return CompletableFuture.completedFuture(null);
                     }
-                    mark(lacking, blob, target.id(), false);
+                    mark(lacking, blob.sha256(), target.id(), false);
                     return record(blob, List.of(target.id()));
                 },
                 loop);

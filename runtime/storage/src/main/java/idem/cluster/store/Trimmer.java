@@ -46,8 +46,12 @@ final class Trimmer {
         this.leastAge = leastAge;
     }
 
-    /** @param soundHolders gives the live holders on record that have a blob, or none if it is not wanted */
-    void trim(DiskLister.Survey survey, Map<String, BlobRef> wanted, Function<BlobRef, List<Integer>> soundHolders) {
+    /**
+     * Says whether the disk may have had any surplus.
+     *
+     * @param soundHolders gives the live holders on record that have a blob, or none if it is not wanted
+     */
+    boolean trim(DiskLister.Survey survey, BlobTable wanted, Function<BlobRef, List<Integer>> soundHolders) {
         List<Surplus> batch = busy ? List.of() : surplusIn(survey, wanted, soundHolders);
         if (!batch.isEmpty()) {
             busy = true;
@@ -55,17 +59,18 @@ final class Trimmer {
                     .thenCompose(sure -> drop(survey.disk(), sure))
                     .whenCompleteAsync((_, _) -> busy = false, disks.loop());
         }
+        return busy;
     }
 
     private List<Surplus> surplusIn(
-            DiskLister.Survey survey, Map<String, BlobRef> wanted, Function<BlobRef, List<Integer>> soundHolders) {
+            DiskLister.Survey survey, BlobTable wanted, Function<BlobRef, List<Integer>> soundHolders) {
         ReplicationPolicy policy = disks.policy();
         Map<List<Integer>, List<Integer>> keptBySound = new HashMap<>();
         List<Surplus> batch = new ArrayList<>();
         long bytes = 0;
         for (BlobAnswer.Stock page : survey.pages()) {
             for (DurableCopy copy : page.durable()) {
-                BlobRef blob = wanted.get(copy.sha256());
+                BlobRef blob = wanted.find(copy.sha256());
                 if (blob == null || page.nowMs() - copy.writtenMs() < leastAge.toMillis()) {
                     continue;
                 }
