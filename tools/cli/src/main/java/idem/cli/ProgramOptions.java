@@ -12,6 +12,7 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import idem.workloads.Generator;
 import idem.workloads.Size;
 import java.io.PrintWriter;
@@ -68,6 +69,7 @@ final class ProgramOptions {
     private @Nullable RandomAccessInput withResults;
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
+    private final CompletableFuture<Originals> passedCode = new CompletableFuture<>();
 
     /** Returns these options as they could be typed again. */
     String asTyped() {
@@ -83,9 +85,16 @@ final class ProgramOptions {
         return String.valueOf(Path.of(program).getFileName());
     }
 
+    /** Returns the class files, once a {@link #check} has passed them. */
+    CompletableFuture<Originals> passedCode() {
+        return passedCode;
+    }
+
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
-        CheckedProgram checked = Verifier.check(source(), settings.isEmpty() ? files() : overlay());
+        ProgramSource source = source();
+        var _ = source.passedCode().thenAccept(passedCode::complete);
+        CheckedProgram checked = Verifier.check(source, settings.isEmpty() ? files() : overlay());
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(checked.warnings(), stderr());
         }

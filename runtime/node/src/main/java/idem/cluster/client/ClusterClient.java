@@ -17,6 +17,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
+import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
@@ -27,6 +28,7 @@ import idem.engine.trace.RunTrace;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -37,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -126,6 +129,15 @@ public final class ClusterClient implements AutoCloseable {
 
     public ClusterStatus status() {
         return line.status();
+    }
+
+    /** Finds the leader, and has it begin to check a program's code as soon as that is known. It only saves time. */
+    public void sendAhead(CompletableFuture<Originals> code) {
+        status();
+        byte[] originals = SecondCheck.encode(code.join());
+        if (originals.length <= Request.BeginCheck.MOST_BYTES) {
+            line.tell(new Request.BeginCheck(originals));
+        }
     }
 
     /** Waits until at least {@code count} nodes are live. */

@@ -30,7 +30,6 @@ import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.plan.SecondCheck;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -62,6 +61,7 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final CheckQueue checks;
     private final NodeLogs logs;
     private final NodeInput input;
 
@@ -158,6 +158,7 @@ public final class Node implements AutoCloseable {
                 member::caughtUp,
                 workers.suspects(),
                 System::nanoTime);
+        checks = new CheckQueue(settings.ownsProcess());
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -210,6 +211,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         warmUp.close();
+        checks.close();
         watchdog.close();
         transport.close();
         member.close();
@@ -291,7 +293,6 @@ public final class Node implements AutoCloseable {
         private final VoterDisk seats;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
-        private final Object checking = new Object();
 
         RealMachine(VoterDisk seats) throws IOException {
             index = data.openIndex();
@@ -356,17 +357,12 @@ public final class Node implements AutoCloseable {
             return data.openBlobs(System::nanoTime);
         }
 
-        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
-                        synchronized (checking) {
-                            warmUp.close();
-                            return settings.ownsProcess()
-                                    ? CheckProcess.objectionTo(plan, originals)
-                                    : SecondCheck.objectionTo(plan, originals);
-                        }
+                        warmUp.close();
+                        return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
         }
@@ -386,6 +382,12 @@ public final class Node implements AutoCloseable {
                 case Request.KeepLog copies ->
                     transport.loop().offload(() -> {
                         logs.keep(copies);
+                        return new Reply.Done();
+                    });
+                case Request.BeginCheck code ->
+                    transport.loop().offload(() -> {
+                        warmUp.close();
+                        checks.begin(code.originals());
                         return new Reply.Done();
                     });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));

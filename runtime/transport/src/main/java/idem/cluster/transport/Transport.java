@@ -5,10 +5,12 @@ import idem.cluster.overlay.Handlers;
 import idem.cluster.overlay.Router;
 import idem.cluster.time.Loop;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.Transit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -137,6 +139,11 @@ public final class Transport implements AutoCloseable {
         Objects.requireNonNull(router).follow(grid);
     }
 
+    /** Names the nodes that a run keeps for its heaviest hubs, in place of those that it named before. Paths avoid them. */
+    public void dedicate(long runTag, Set<Address> nodes) {
+        Objects.requireNonNull(router).dedicate(runTag, nodes);
+    }
+
     /** Returns the node that routed frames for {@code peer} go to first just now. */
     public Address firstHop(Address peer) {
         return Objects.requireNonNull(router).firstHop(peer);
@@ -148,6 +155,10 @@ public final class Transport implements AutoCloseable {
     }
 
     public void onMessage(Service service, MessageHandler handler) {
+        onTimedMessage(service, (from, label, body, _) -> handler.receive(from, label, body));
+    }
+
+    public void onTimedMessage(Service service, TimedMessageHandler handler) {
         handlers.onMessage(service, handler);
     }
 
@@ -180,7 +191,7 @@ public final class Transport implements AutoCloseable {
         if (to.equals(self.address())) {
             // A handler never runs inside its sender's call.
             loop.execute(
-                    () -> handlers.deliver(self, service, label, message.whole().body()));
+                    () -> handlers.deliver(self, service, label, message.whole().body(), Transit.NONE));
         } else if (router != null && service.isRouted()) {
             router.send(to, message);
         } else {
