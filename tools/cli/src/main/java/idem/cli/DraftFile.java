@@ -1,14 +1,15 @@
 package idem.cli;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -29,16 +30,17 @@ final class DraftFile implements AutoCloseable {
     /** The JDK copies all of a write outside the heap, and keeps that memory. */
     private static final int PIECE_BYTES = 1 << 20;
 
+    private static final int MOST_UNWRITTEN_BYTES = 4 << 10;
+
     private final Path path;
-    private final FileChannel channel;
-    private final OutputStream out;
+    private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+    private FileChannel channel;
     private boolean outlivesClose;
 
     private DraftFile(Path path, FileChannel channel, boolean outlivesClose) {
         this.path = path;
         this.channel = channel;
         this.outlivesClose = outlivesClose;
-        out = new BufferedOutputStream(Channels.newOutputStream(channel));
     }
 
     /** Begins a draft that goes when it is closed, or when the process exits. */
@@ -80,16 +82,22 @@ final class DraftFile implements AutoCloseable {
 
     /** Drops all that follows a position, and writes on from there. */
     void keepOnly(long length) throws IOException {
-        out.flush();
+        flush();
         channel.truncate(length).position(length);
     }
 
     void write(byte[] content) throws IOException {
-        for (int done = 0; done < content.length; ) {
-            int length = Math.min(PIECE_BYTES, content.length - done);
-            out.write(content, done, length);
-            done += length;
+        if (content.length > MOST_UNWRITTEN_BYTES - unwritten.size()) {
+            flush();
+            writeThrough(content);
+        } else {
+            unwritten.writeBytes(content);
         }
+    }
+
+    /** Gives up its file descriptor until that is next needed. A resumable draft would lose its lock. */
+    void rest() throws IOException {
+        channel.close();
     }
 
     /** Fails if the name is taken, also by one that this file system does not tell from it. */
@@ -113,18 +121,38 @@ final class DraftFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (channel) {
+        try {
             if (outlivesClose) {
-                out.flush();
+                flush();
             }
             if (!outlivesClose || Files.size(path) == 0) {
                 Files.deleteIfExists(path);
             }
+        } finally {
+            channel.close();
         }
     }
 
     private void sync() throws IOException {
-        out.flush();
-        channel.force(true);
+        flush();
+        opened().force(true);
+    }
+
+    private void flush() throws IOException {
+        writeThrough(unwritten.toByteArray());
+        unwritten.reset();
+    }
+
+    private void writeThrough(byte[] content) throws IOException {
+        for (int done = 0; done < content.length; ) {
+            done += opened().write(ByteBuffer.wrap(content, done, Math.min(PIECE_BYTES, content.length - done)));
+        }
+    }
+
+    private FileChannel opened() throws IOException {
+        if (!channel.isOpen()) {
+            channel = FileChannel.open(path, APPEND, NOFOLLOW_LINKS);
+        }
+        return channel;
     }
 }

@@ -24,6 +24,8 @@ import picocli.CommandLine.Option;
 
 /** {@code --out DIR}, which receives one file for each result and nothing else. */
 final class OutOption {
+    private static final int MOST_OPEN_FILES = 100;
+
     @Option(
             names = "--out",
             required = true,
@@ -92,6 +94,8 @@ final class OutOption {
                 place(draft, name);
                 unfinished.remove(name);
                 draft.close();
+            } else if (unfinished.size() > MOST_OPEN_FILES) {
+                draft.rest();
             }
         } catch (IOException e) {
             throw naming(file, e);

@@ -3,11 +3,14 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +43,25 @@ class OutOptionTest {
         out.write("losses.csv", content);
         assertThat(firstSize.join()).isEqualTo(content.length);
         assertThat(results.toFile().list()).containsExactly("losses.csv");
+    }
+
+    @Test
+    void manyResultsCanBeOpenWithFewFileDescriptors() throws IOException {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        List<String> names =
+                IntStream.range(0, 400).mapToObj(part -> "parts/" + part).toList();
+        long before = system.getOpenFileDescriptorCount();
+
+        for (String name : names) {
+            out.write(name, new byte[10_000], false);
+            out.write(name, new byte[1], false);
+        }
+        assertThat(system.getOpenFileDescriptorCount() - before).isLessThan(names.size() / 2);
+
+        for (String name : names) {
+            out.write(name, new byte[2], true);
+            assertThat(results.resolve(name)).hasSize(10_003);
+        }
     }
 
     @Test

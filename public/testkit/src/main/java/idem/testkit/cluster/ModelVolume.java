@@ -139,10 +139,13 @@ final class ModelVolume implements Volume {
     public void close() {}
 
     private Optional<byte[]> find(String sha256) {
-        return disk.blobs.entrySet().stream()
-                .filter(copy -> copy.getKey().sha256().equals(sha256))
-                .map(Map.Entry::getValue)
-                .findFirst();
+        byte[] durable = disk.blobs.get(new ModelDisk.Copy(sha256, new RetentionClass.Durable()));
+        return durable != null
+                ? Optional.of(durable)
+                : disk.blobs.entrySet().stream()
+                        .filter(copy -> copy.getKey().sha256().equals(sha256))
+                        .map(Map.Entry::getValue)
+                        .findFirst();
     }
 
     private DurableCopy stamped(String sha256) {

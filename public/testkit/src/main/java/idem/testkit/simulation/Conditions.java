@@ -58,7 +58,7 @@ public record Conditions(
         return with(settings.tuning().withEagerInterims());
     }
 
-    Conditions with(Tuning tuning) {
+    public Conditions with(Tuning tuning) {
         return new Conditions(
                 machines,
                 shards,

@@ -14,9 +14,10 @@ import idem.engine.shard.Tuning;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A result that is written in pieces is saved whole and once, with the reference's bytes. */
 class AppendedResultsTest {
@@ -62,13 +63,18 @@ class AppendedResultsTest {
         assertThat(script.state().results()).hasSize(10);
     }
 
-    @Test
-    void checkpointsHoldLittleOfAResultThatOneLoopWrites() {
-        Script script = script(Workload.sized(OneLoop.class));
+    /** None of the many results would fill a chunk. */
+    @ParameterizedTest
+    @CsvSource({"1, 4096", "400, 65536"})
+    void checkpointsHoldLittleOfWhatOneLoopWrites(int results, int chunkBytes) {
+        int pieces = 6_000;
+        Script script = new Script(
+                Noise.of(results, pieces, CHUNK_BYTES),
+                Conditions.calm(5, 3, new Tuning(Timeline.MS, 1, chunkBytes, false)));
         List<Long> checkpointBytes = new ArrayList<>();
 
         script.runUntil(() -> {
-            if (script.state().openChunks().size() > OneLoop.PIECES / 2) {
+            if (script.state().openChunks().size() > pieces / 2) {
                 checkpointBytes.add(script.state().course().shards().stream()
                         .flatMap(shard -> shard.checkpoint().stream())
                         .mapToLong(Layer::lengthBytes)
@@ -79,8 +85,7 @@ class AppendedResultsTest {
 
         assertThat(checkpointBytes)
                 .isNotEmpty()
-                .allMatch(bytes -> bytes > 0 && bytes < OneLoop.PIECES * CHUNK_BYTES / 10);
-        assertThat(script.state().openChunks()).isEmpty();
+                .allMatch(bytes -> bytes > 0 && bytes < (long) pieces * CHUNK_BYTES / 10);
         assertThat(script.finish().violations()).isEmpty();
     }
 
@@ -117,25 +122,6 @@ class AppendedResultsTest {
 
     private static Script script(Workload workload) {
         return new Script(workload, Conditions.calm(5, 3, new Tuning(Timeline.MS, 64, CHUNK_BYTES, false)));
-    }
-
-    public static final class OneLoop implements Program {
-        static final long PIECES = 4_000;
-
-        @Override
-        public void wire(Wiring wiring) {
-            Publisher results = wiring.publisher("noise");
-            wiring.create("writer", Floods.Source.class, () -> {
-                        Random random = new Random(1);
-                        byte[] piece = new byte[CHUNK_BYTES];
-                        for (long done = 0; done < PIECES; done++) {
-                            random.nextBytes(piece);
-                            results.append("noise", piece);
-                        }
-                        results.publish("noise");
-                    })
-                    .start();
-        }
     }
 
     public static final class Careless implements Program {

@@ -78,9 +78,7 @@ public final class BlobTracker {
         }
 
         private static List<BlobRef> besideResults(@Nullable RunRecord run) {
-            return run == null
-                    ? List.of()
-                    : run.with(run.state().withResults(List.of())).blobs().toList();
+            return run == null ? List.of() : run.blobsBesideResults().toList();
         }
 
         private static void count(List<BlobRef> blobs, int times, Map<BlobRef, Integer> counts) {

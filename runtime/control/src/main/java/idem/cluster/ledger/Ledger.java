@@ -210,10 +210,7 @@ public record Ledger(
         Ledger next = with(advanced);
         return advanced.isRunning()
                 ? next
-                : next.withoutOldInput(advanced.id())
-                        .withoutUnwantedMoves(
-                                run(advanced.id()).orElse(advanced).state())
-                        .withoutOldTraces(advanced.id());
+                : next.withoutOldInput(advanced.id()).withoutUnwantedMoves(this).withoutOldTraces(advanced.id());
     }
 
     /** The input of the latest runs to have stopped stays, so that a run with much the same need not send it again. */
@@ -249,15 +246,20 @@ public record Ledger(
      * A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes.
      * Finding that out takes a pass over all results, which is spared unless repair has moved some of them.
      */
-    private Ledger withoutUnwantedMoves(RunState ran) {
-        if (ran.withResults(List.of()).durableBlobs().stream()
-                .map(BlobRef::sha256)
-                .noneMatch(moved::containsKey)) {
+    private Ledger withoutUnwantedMoves(Ledger before) {
+        if (before.countMovedBesideResults() == countMovedBesideResults()) {
             return this;
         }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
         return new Ledger(version, era, lastRun, roster, runs, wanted, pieces);
+    }
+
+    private long countMovedBesideResults() {
+        return runs.stream()
+                .flatMap(RunRecord::blobsBesideResults)
+                .filter(blob -> moved.containsKey(blob.sha256()))
+                .count();
     }
 
     private Map<String, List<Integer>> move(Entry.Move move) {

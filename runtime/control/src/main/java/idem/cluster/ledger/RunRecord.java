@@ -103,6 +103,10 @@ public record RunRecord(
         return Stream.concat(state.durableBlobs().stream(), origin.blobs());
     }
 
+    Stream<BlobRef> blobsBesideResults() {
+        return with(state.withResults(List.of())).blobs();
+    }
+
     RunRecord withSavedBlobs(UnaryOperator<BlobRef> change) {
         return new RunRecord(
                 id,

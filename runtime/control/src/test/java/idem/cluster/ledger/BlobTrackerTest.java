@@ -71,7 +71,7 @@ class BlobTrackerTest {
         long bytes = threads.getCurrentThreadAllocatedBytes() - before;
 
         assertThat(bytes).isLessThan(results.size());
-        assertThat(table.hashes()).hasSize(results.size() + 1);
+        assertThat(table.hashes().size()).isEqualTo(next.durableBlobs().size());
         assertThat(updates).map(update -> update.listing().identity()).containsExactly("new");
     }
 

@@ -95,7 +95,7 @@ public final class Coordinator {
      * @param absent the nodes that are not live, but may return
      */
     public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
-        results.seeSaved(state.results());
+        results.see(state);
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;

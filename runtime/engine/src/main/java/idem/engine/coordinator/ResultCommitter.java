@@ -13,6 +13,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
@@ -24,6 +25,9 @@ import java.util.Set;
 final class ResultCommitter {
     private static final long LONG_WITHHELD_NS = 20_000_000_000L;
 
+    /** A message may list all of a run's chunks, and every node keeps about a kilobyte for each. */
+    static final int MOST_CHUNKS = 250_000;
+
     private final Network network;
     private final Proposer proposer;
     private final SaveReceipts receipts;
@@ -32,6 +36,12 @@ final class ResultCommitter {
 
     /** When {@link #holdup} last found no result withheld. */
     private long savingNs;
+
+    /** How many chunks the first {@link #countedResults} have, beyond one each. */
+    private long savedChunks;
+
+    private int countedResults;
+    private int openChunks;
 
     ResultCommitter(Network network, Proposer proposer, long nowNs) {
         this.network = network;
@@ -42,7 +52,12 @@ final class ResultCommitter {
     }
 
     /** Takes the results in the latest state. */
-    void seeSaved(List<SavedResult> results) {
+    void see(RunState state) {
+        List<SavedResult> results = state.results();
+        for (; countedResults < results.size(); countedResults++) {
+            savedChunks += results.get(countedResults).laterChunks().size();
+        }
+        openChunks = state.openChunks().size();
         receipts.see(results);
     }
 
@@ -73,6 +88,13 @@ final class ResultCommitter {
 
     /** Chunks are no result yet, so they need not wait for replays. Those of a copy that is fenced off go when the run stops. */
     void hear(int node, Report.ChunksStored stored) {
+        if (savedChunks + openChunks > MOST_CHUNKS) {
+            proposer.decide(new RunCommand.Fail(String.format(
+                    Locale.ROOT,
+                    "its results have over %,d chunks, which is the limit for one run; write less, append to fewer results at once, or give the nodes larger heaps, which make larger chunks",
+                    MOST_CHUNKS)));
+            return;
+        }
         var kept = new Direction.ChunksKept(stored.shard(), stored.incarnation(), stored.chunks());
         record(
                 new RunCommand.Keep(stored.chunks()),

@@ -1,9 +1,9 @@
 package idem.engine.coordinator;
 
-import idem.engine.run.ResultList;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;

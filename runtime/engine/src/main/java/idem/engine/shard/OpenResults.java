@@ -19,14 +19,12 @@ final class OpenResults {
     /** Up to this size, what is published at once stays one blob, which is saved by one entry of the log. */
     private static final int MOST_WHOLE_BYTES = 4 * ChunkedBlob.CHUNK_BYTES;
 
-    /** Once all the tails together would fill so many chunks, they are cut short. */
-    private static final int CHUNKS_OF_TAILS = 4;
-
-    /** None is cut below this share of a chunk, since each takes room in the control group. */
-    private static final int SHORT_CHUNKS_PER_CHUNK = 32;
+    /** Beyond this much in all, the longer tails are cut short. That keeps thousands of open results within the heap. */
+    private static final int TAIL_BYTES_PER_QUEUE_BYTE = 8;
 
     private final ChunkUploader uploader;
     private final int chunkBytes;
+    private final long mostTailBytes;
     private final SortedMap<String, Open> byName = new TreeMap<>();
     private long tailBytes;
 
@@ -45,16 +43,17 @@ final class OpenResults {
         }
     }
 
-    OpenResults(ChunkUploader uploader, int chunkBytes) {
+    OpenResults(ChunkUploader uploader, Tuning tuning) {
         this.uploader = uploader;
-        this.chunkBytes = chunkBytes;
+        chunkBytes = tuning.chunkBytes();
+        mostTailBytes = TAIL_BYTES_PER_QUEUE_BYTE * tuning.queueBytes();
     }
 
     void append(long object, String name, byte[] piece) {
         Open open = open(object, name);
         open.sha256.add(piece);
         fill(name, open, piece);
-        if (tailBytes > (long) CHUNKS_OF_TAILS * chunkBytes && open.tail.size() > chunkBytes / SHORT_CHUNKS_PER_CHUNK) {
+        if (tailBytes > mostTailBytes && open.tail.size() > mostTailBytes / byName.size()) {
             cut(name, open);
         }
     }

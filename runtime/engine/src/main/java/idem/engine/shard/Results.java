@@ -87,7 +87,7 @@ final class Results implements Services.ResultSink {
         this.driver = driver;
         this.tracer = tracer;
         uploader = new ChunkUploader(shard, incarnation, world, driver);
-        open = new OpenResults(uploader, world.tuning().chunkBytes());
+        open = new OpenResults(uploader, world.tuning());
     }
 
     @Override

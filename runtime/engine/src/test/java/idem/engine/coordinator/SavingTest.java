@@ -17,6 +17,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.PacketKind;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,21 @@ class SavingTest {
     void aCommandThatDoesNotFitFailsItsRunAndNotTheVoters() {
         var empty = new RunCommand.Commit(state.course().epoch(), List.of(), RunCommand.Verdict.MOVING, 0);
         assertThat(state.apply(empty).phase()).isEqualTo(Phase.FAILED);
+    }
+
+    @Test
+    void aRunWithTooManyChunksFailsAndSaysWhy() {
+        List<BlobRef> chunks = Collections.nCopies(ResultCommitter.MOST_CHUNKS + 1, BLOB);
+        state = state.adding(List.of(SavedResult.of("large", "cd", chunks)));
+        byte[] report = new Report.ChunksStored(0, ExecutionState.FIRST_INCARNATION, List.of(BLOB)).toPacket();
+        update();
+
+        coordinator.receive(0, report);
+        assertThat(state.openChunks()).containsOnlyKeys(BLOB.sha256());
+        update();
+        coordinator.receive(0, report);
+
+        assertThat(state.error()).contains("over 250,000 chunks");
     }
 
     private void moveTo(int node) {
