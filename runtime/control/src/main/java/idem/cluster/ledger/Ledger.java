@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Fallback;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
@@ -53,6 +54,8 @@ public record Ledger(
             case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), NodeState.LIVE, NodeState.SUSPECTED, next));
             case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
+            case Entry.Leave leave -> with(roster.leave(leave.node(), next));
+            case Entry.Forget gone -> with(roster.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
@@ -116,17 +119,25 @@ public record Ledger(
         return blobs.values().stream().map(this::locate).toList();
     }
 
-    /** Lists the blobs of the running runs' committed checkpoints, each once. */
+    /** Lists the blobs of the running runs' committed checkpoints and fallbacks, each once. */
     public List<BlobRef> layers() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         running().stream()
-                .flatMap(run -> run.state().course().shards().stream())
-                .flatMap(shard -> shard.checkpoint().stream())
+                .flatMap(run -> run.state().course().layersInUse())
                 .filter(layer -> !layer.isInitial())
                 .map(Layer::blob)
                 .distinct()
                 .forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
         return List.copyOf(blobs.values());
+    }
+
+    /** Returns the hashes of those {@link #layers} that the servers must have. */
+    public Set<String> fallbackLayers() {
+        return running().stream()
+                .flatMap(run -> run.state().course().fallbacks().stream())
+                .flatMap(Fallback::blobs)
+                .map(BlobRef::sha256)
+                .collect(Collectors.toSet());
     }
 
     private Stream<BlobRef> namedBlobs() {

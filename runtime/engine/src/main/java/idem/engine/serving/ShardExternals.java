@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.spi.NamedFuture;
 import idem.engine.calls.SharedParts.Part;
 import idem.engine.calls.Stub;
 import idem.engine.channels.Outbox;
@@ -14,6 +15,7 @@ import idem.engine.plan.LoadedProgram;
 import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.tasks.OwnTask;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
 
@@ -32,21 +34,41 @@ record ShardExternals(Population population, Services services, CellWriter held,
 
     @Override
     public void write(Object external, ImageWriter out) {
-        if (external instanceof Stub stub) {
-            var outbox = (Outbox) stub.outlet();
-            outbox.markReferenced();
-            String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
-            new External.Reference(outbox.receiver(), outbox.protocol().type().getName(), childName).write(out);
-        } else if (external instanceof Cell cell) {
-            held.addHeld(cell);
-            new External.Future(cell.caller(), cell.number()).write(out);
-        } else if (external instanceof Services.ShardPublisher publisher) {
-            new External.Publisher(publisher.wired().patterns()).write(out);
-        } else {
-            Part part = requireNonNull(parts.partOf(external));
-            new External.Shared(part.source()).write(out);
-            parts.write(part, external, held, out);
+        hold(external);
+        switch (external) {
+            case Stub stub -> {
+                var outbox = (Outbox) stub.outlet();
+                String childName = ObjectIds.isChild(outbox.receiver()) ? outbox.receiverName() : "";
+                new External.Reference(
+                                outbox.receiver(), outbox.protocol().type().getName(), childName)
+                        .write(out);
+            }
+            case NamedFuture<?> future -> new External.Future(future.caller(), future.number()).write(out);
+            case Services.ShardPublisher publisher ->
+                new External.Publisher(publisher.wired().patterns()).write(out);
+            default -> {
+                Part part = requireNonNull(parts.partOf(external));
+                new External.Shared(part.source()).write(out);
+                parts.write(part, external, held, out);
+            }
         }
+    }
+
+    /** Tells the rest of the image that an object holds this. The commit collects the children and futures that none does. */
+    void hold(Object external) {
+        switch (external) {
+            case Stub stub -> ((Outbox) stub.outlet()).markReferenced();
+            case Cell cell -> held.addHeld(cell);
+            case OwnTask task when task.hasCell() -> held.addHeld(task.cell());
+            case OwnTask task -> held.addHeld(task);
+            default -> {}
+        }
+    }
+
+    /** Says whether {@link #hold} matters for an external. A wired object is never collected. */
+    static boolean needsHolding(Object external) {
+        return !(external instanceof Stub stub)
+                || ObjectIds.isChild(stub.outlet().receiver());
     }
 
     @Override
@@ -74,6 +96,10 @@ record ShardExternals(Population population, Services services, CellWriter held,
 
     @Override
     public long heldBytes(Object object) {
-        return object instanceof Cell cell ? cell.valueBytes() : parts.sizeBytes(object);
+        return switch (object) {
+            case Cell cell -> cell.valueBytes();
+            case OwnTask task -> task.valueBytes();
+            default -> parts.sizeBytes(object);
+        };
     }
 }

@@ -29,7 +29,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
-import idem.engine.plan.LoadedProgram;
+import idem.engine.plan.ProgramCache;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
 
+    private final ProgramCache programs = new ProgramCache();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -74,11 +75,16 @@ public final class Node implements AutoCloseable {
      * prepared and started. Nothing else begins a history, and a folder that has been used is left as it is.
      */
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
-        try (DataFolder folder = new DataFolder(data, config)) {
+        format(new NodeSettings(config, address, address.host(), data, 1, false, false));
+    }
+
+    /** As {@link #format(ClusterConfig, Address, Path)}, for a node that may have a folder for its state. */
+    public static void format(NodeSettings settings) throws IOException {
+        ClusterConfig config = settings.config();
+        Address address = settings.address();
+        try (DataFolder folder = new DataFolder(settings.data(), config)) {
             if (folder.identity().history() == 0 && folder.era().equals(ClusterGeneration.FIRST)) {
-                new ReconfigurationMarkerFile(
-                                NodeSettings.clusterFolder(config, data), address, ClusterGeneration.FIRST)
-                        .delete();
+                new ReconfigurationMarkerFile(settings.stateFolder(), address, ClusterGeneration.FIRST).delete();
                 new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, address, ClusterGeneration.FIRST)
                         .delete();
                 VoterFolders.format(folder.control(), config, address);
@@ -92,10 +98,11 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
+            ClusterGeneration noted = ClusterNotes.latestEra(settings);
             // The disk missed that recovery, or has been restored from before it.
-            if (settings.config().era().isAfter(data.era())) {
+            if (noted.isAfter(data.era())) {
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
-                data.enter(settings.config().era());
+                data.enter(noted);
             }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
             transport = Transport.listen(
@@ -129,8 +136,10 @@ public final class Node implements AutoCloseable {
                 data.identity().folder(),
                 settings.address(),
                 settings.machine(),
-                settings.cores());
-        Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
+                settings.cores(),
+                settings.worker(),
+                settings.zone());
+        Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
         var memo = new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.era());
@@ -170,6 +179,10 @@ public final class Node implements AutoCloseable {
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return member.refusal();
+    }
+
+    CompletableFuture<Void> leave(Duration grace) {
+        return member.membership().leave(grace);
     }
 
     Optional<String> whyNotReady() {
@@ -236,7 +249,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> new LoadedProgram(code, log, files::readerOf));
+                code -> programs.load(code, log, files::readerOf));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -292,7 +305,7 @@ public final class Node implements AutoCloseable {
     private final class RealMachine implements Machine, LinkListener {
         private final VoterDisk seats;
         private final ResultIndex index;
-        private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
+        private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
 
         RealMachine(VoterDisk seats) throws IOException {
             index = data.openIndex();

@@ -141,7 +141,8 @@ public final class Repairer implements AutoCloseable {
                 }
             }
         }
-        if (!wanted.disposal().givenUp().isEmpty()) {
+        // Both leave garbage that only a survey finds.
+ if (!wanted.disposal().givenUp().isEmpty() || !wanted.fallbackLayers().isEmpty()) {
             disks.directory().live().forEach(surveys::hurry);
         }
         wantedBefore = blobs;
@@ -163,7 +164,7 @@ public final class Repairer implements AutoCloseable {
                 .toList()
                 .iterator();
         repairMore();
-        layerRepairer.review(surveyed, layers, blobs.hashes());
+        layerRepairer.review(surveyed, layers, wanted.fallbackLayers(), blobs.hashes());
     }
 
     /** A blob is as well off as its group, unless a survey has missed it. */
