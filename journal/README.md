@@ -60,7 +60,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
-- [store-for-terabytes](store-for-terabytes.md): a design, not yet built, for blobs as lists of chunks and for one list of each run's results.
+- [store-for-terabytes](store-for-terabytes.md): a design, partly built, for blobs as lists of chunks and for one list of each run's results.
+- [results-in-pieces](results-in-pieces.md): a result's chunks are recorded as they fill, so it may outgrow any heap.
+- [an-old-cluster](an-old-cluster.md): what 100,000 results cost, and why they are still in the voters' heaps.
 
 ## Placement
 - [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.

@@ -1,6 +1,6 @@
 # What the store still needs for terabytes
 
-This is a design. None of it has been built or measured.
+This is a design. Steps 1 and 2 were [built with changes](results-in-pieces.md). Steps 3 to 5 were not, but for [their effect on the leader's rounds](an-old-cluster.md).
 
 **Problem.** A blob is one array of under 2 GiB, its reference names its holders, and a repair holds all of it in the heap. Every result is in every voter's heap and every disk's index, and repair, the census and the indexes' updates each go through them all.
 [The policy](replication-policy.md) puts four fifths of all saved bytes on each voter.
