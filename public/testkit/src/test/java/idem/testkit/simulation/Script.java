@@ -9,6 +9,7 @@ import idem.engine.shard.Tuning;
 import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.History;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** A calm simulation, in which a test strikes at the moments that it chooses. */
@@ -46,6 +47,20 @@ final class Script {
     /** As {@link #runUntil}, but says whether the moment came. */
     boolean reaches(BooleanSupplier condition) {
         return simulation.runUntil(condition);
+    }
+
+    /** Runs until a host is sent the open epoch's call, and says whether that came. */
+    boolean reachesCallForCheckpoints() {
+        var calledEpoch = new AtomicInteger();
+        cluster.lost = packet -> {
+            if (PacketKind.of(packet) == PacketKind.DIRECTION
+                    && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View view
+                    && view.standing().checkpointWanted()) {
+                calledEpoch.set(view.standing().epoch());
+            }
+            return false;
+        };
+        return reaches(() -> calledEpoch.get() == state().course().epoch());
     }
 
     void runUntilSaved(int results) {
