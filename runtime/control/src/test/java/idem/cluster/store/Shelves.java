@@ -246,7 +246,8 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
-        return CompletableFuture.completedFuture(new Wanted(table(), List.of(), Set.of(), Set.copyOf(running), disposal));
+        return CompletableFuture.completedFuture(
+                new Wanted(table(), List.of(), Set.of(), Set.copyOf(running), disposal));
     }
 
     BlobTable table() {

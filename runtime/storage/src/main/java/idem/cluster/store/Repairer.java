@@ -142,7 +142,7 @@ public final class Repairer implements AutoCloseable {
             }
         }
         // Both leave garbage that only a survey finds.
- if (!wanted.disposal().givenUp().isEmpty() || !wanted.fallbackLayers().isEmpty()) {
+        if (!wanted.disposal().givenUp().isEmpty() || !wanted.fallbackLayers().isEmpty()) {
             disks.directory().live().forEach(surveys::hurry);
         }
         wantedBefore = blobs;
