@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Column;
@@ -21,9 +22,14 @@ import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Files and splits travel, and open tables and writers are restored from checkpoints, with the reference's bytes. */
@@ -68,6 +74,71 @@ class TablesTest {
         Answer answer = simulator.runToAnyEnd(Rollup.class, new MemoryInput(Map.of("claims.parquet", damaged)));
         assertThat(answer.outcome().failures().toString())
                 .contains("claims.parquet: the page of the column region at byte 4 is damaged");
+    }
+
+    /** A restored cursor reads its window or its page again, where the reference's has been left half way by the exception. */
+    @Test
+    void aProgramThatReadsOnAfterARefusalSeesTheSameAcrossRestores() {
+        Map<String, byte[]> files = new TreeMap<>();
+        for (int place : new int[] {5, 150, 700, 1_500, 3_000, 6_000, 12_000}) {
+            byte[] damaged = CLAIMS.bytes("claims-1.parquet");
+            Arrays.fill(damaged, place, place + 40, (byte) -1);
+            files.put(place + ".parquet", damaged);
+        }
+        String rows = ("n".repeat(200) + ",2027-01-01\n").repeat(309);
+        for (String bad : List.of("a\n", "a,b,c\n", "a,\"b\"c\n", "long" + "g".repeat(99) + ",\"open\n")) {
+            files.put(files.size() + ".csv", ("region,date\n" + rows + bad + rows).getBytes(UTF_8));
+        }
+        Subject subject = new Workload(ReadsOn.class, new MemoryInput(files), "").subject();
+
+        assertThat(new String(subject.results().get("seen.txt"), UTF_8))
+                .contains(
+                        "column region at",
+                        "column date at",
+                        "found 1",
+                        "found 3",
+                        "after its closing quote",
+                        "never closed");
+        assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
+    }
+
+    /** Notes all that it sees in each file, and carries on whatever is thrown. */
+    public static final class ReadsOn implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            List<InputFile> files =
+                    wiring.input().files().stream().map(wiring.input()::file).toList();
+            Publisher results = wiring.publisher("seen.txt");
+            wiring.create("reader", Copies.Copier.class, () -> {
+                        Set<String> problems = new TreeSet<>();
+                        long hash = 0;
+                        for (InputFile file : files) {
+                            hash += readOn(Table.open(file), file.name().endsWith(".csv") ? 1 : 50, problems);
+                        }
+                        results.publish("seen.txt", hash + " " + problems);
+                    })
+                    .copy();
+        }
+
+        private static long readOn(Table rows, int stride, Set<String> problems) {
+            long hash = 0;
+            for (int step = 0; step < (stride == 1 ? 1_000 : 300); step++) {
+                String seen;
+                try {
+                    seen = step % 3 == 0
+                            ? "moved "
+                                    + IntStream.range(0, stride)
+                                            .filter(_ -> rows.next())
+                                            .count()
+                            : rows.text(step % 3 == 1 ? "region" : "date");
+                } catch (RuntimeException e) {
+                    seen = e.toString();
+                    problems.add(seen);
+                }
+                hash = 31 * hash + seen.hashCode();
+            }
+            return hash;
+        }
     }
 
     private static List<String> rowsOf(Table table) {

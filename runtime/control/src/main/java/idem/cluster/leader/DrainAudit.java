@@ -164,7 +164,7 @@ final class DrainAudit {
                 .filter(NodeRecord::stays)
                 .collect(Collectors.toMap(NodeRecord::disk, node -> node));
         CopyRule needed = policy.of(ledger.roster()).afterDrains();
-        List<BlobRef> lacking = ledger.durableBlobs().stream()
+        List<BlobRef> lacking = ledger.neededBlobs().stream()
                 .filter(isOnNode)
                 .filter(blob -> !needed.isMetBy(blob.holders().stream()
                         .flatMap(disk -> Stream.ofNullable(staying.get(disk)))

@@ -116,6 +116,11 @@ public record Ledger(
         return blobs.values().stream().map(this::locate).toList();
     }
 
+    /** Does as {@link #durableBlobs}, but leaves out the input that is kept only in case a later run has the same. */
+    public List<BlobRef> neededBlobs() {
+        return withoutInputOf(run -> !run.isRunning()).durableBlobs();
+    }
+
     /** Lists the blobs of the running runs' committed checkpoints, each once. */
     public List<BlobRef> layers() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
@@ -230,8 +235,12 @@ public record Ledger(
                 .sorted(Comparator.comparing(id -> id != justStopped))
                 .skip(INPUTS_KEPT)
                 .collect(Collectors.toSet());
+        return withoutInputOf(run -> old.contains(run.id()));
+    }
+
+    private Ledger withoutInputOf(Predicate<RunRecord> chosen) {
         List<RunRecord> next = runs.stream()
-                .map(run -> old.contains(run.id()) ? run.with(run.state().withInput(List.of())) : run)
+                .map(run -> chosen.test(run) ? run.with(run.state().withInput(List.of())) : run)
                 .toList();
         return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }

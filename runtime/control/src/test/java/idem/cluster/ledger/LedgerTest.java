@@ -76,6 +76,10 @@ class LedgerTest {
                 .map(BlobRef::sha256)
                 .filteredOn(name -> name.startsWith("chunk"))
                 .containsExactlyInAnyOrder("chunk-1", "chunk-4", "chunk-5");
+        assertThat(ledger.neededBlobs())
+                .map(BlobRef::sha256)
+                .contains("chunk-5")
+                .doesNotContain("chunk-1", "chunk-4");
     }
 
     @Test

@@ -135,7 +135,10 @@ final class InputUpload {
         try {
             CompletableFuture<BlobClient.Stored> put = blobs.putUnlessHeld(chunk.file.read(chunk.start, chunk.size));
             try {
-                noteStored(chunk, put.get());
+                BlobClient.Stored stored = put.get();
+                noteStored(chunk, stored);
+                // Or one slow disk would leave ever more chunks in the heap.
+                stored.released().get();
             } finally {
                 put.cancel(true);
             }

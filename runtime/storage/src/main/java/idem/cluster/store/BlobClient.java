@@ -26,8 +26,12 @@ public final class BlobClient implements AutoCloseable {
     /** A put or a fetch, whose {@code progress} grows for as long as it is getting anywhere. */
     public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
 
-    /** A blob that is on a quorum, and whether it had to be sent for that. */
-    public record Stored(BlobRef blob, boolean wasSent) {}
+    /**
+     * A blob that is on a quorum, and whether it had to be sent for that.
+     *
+     * @param released completes once the copies beyond the quorum have let go of its bytes too
+     */
+    public record Stored(BlobRef blob, boolean wasSent, CompletableFuture<?> released) {}
 
     private final Disks disks;
     private final Operations operations;
@@ -50,13 +54,13 @@ public final class BlobClient implements AutoCloseable {
 
     /**
      * Stores one of a long series of blobs, unless enough of the disks that it would go to have it. It hashes the bytes on the
-     * caller's thread, and completes only once the copies beyond the quorum have let go of them too.
+     * caller's thread.
      */
     public CompletableFuture<Stored> putUnlessHeld(byte[] bytes) {
         Content content = Content.of(new RetentionClass.Durable(), bytes);
         return operations.start(store -> store.when(findCopies(content), found -> {
             if (disks.policy().quorum().isMetBy(found.holders())) {
-                store.result.complete(new Stored(found, false));
+                store.result.complete(new Stored(found, false, CompletableFuture.completedFuture(null)));
             } else {
                 send(store, content);
             }
@@ -110,8 +114,7 @@ public final class BlobClient implements AutoCloseable {
         var put = new Operation<BlobRef>(disks.loop());
         store.atEnd(() -> put.result.cancel(false));
         Put copies = put(put, content);
-        store.when(
-                put.result, blob -> store.when(copies.fullyHeld(), _ -> store.result.complete(new Stored(blob, true))));
+        store.when(put.result, blob -> store.result.complete(new Stored(blob, true, copies.fullyHeld())));
     }
 
     private Put put(Operation<BlobRef> put, Content content) {
