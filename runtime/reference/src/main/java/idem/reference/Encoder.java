@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.verifier.program.ValueTooLargeError;
 import idem.api.RequestFailedException;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
@@ -60,6 +61,7 @@ final class Encoder {
     }
 
     private Words finish() {
+        ValueTooLargeError.requireFits(length);
         return new Words(
                 length == words.length ? words : Arrays.copyOf(words, length),
                 named.isEmpty() ? List.of() : List.copyOf(named));

@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.verifier.program.ValueTooLargeError;
 import idem.api.spi.NamedFuture;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,8 @@ public final class WordList extends WordWriter {
 
     @Override
     protected void makeRoom(int more) {
-        words = Arrays.copyOf(words, Math.max(endAfter(more), 2 * end + 16));
+        ValueTooLargeError.requireFits(endAfter(more));
+        words = Arrays.copyOf(words, Math.clamp(2L * end + 16, endAfter(more), ValueTooLargeError.MOST_WORDS));
     }
 
     @Override

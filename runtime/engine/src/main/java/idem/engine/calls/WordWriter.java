@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.verifier.program.ValueTooLargeError;
 import idem.api.spi.NamedFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,7 @@ public abstract class WordWriter {
 
     private void reserve(int count) {
         if (words.length - foreignWords - end < count) {
+            ValueTooLargeError.requireFits(count);
             makeRoom(count);
         }
     }
