@@ -1,10 +1,10 @@
 package idem.reference;
 
-import idem.verifier.program.ValueTooLargeError;
 import idem.api.RequestFailedException;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.program.ValueTooLargeError;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;

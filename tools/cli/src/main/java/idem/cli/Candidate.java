@@ -19,22 +19,35 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * A program that has passed the check, with what a cluster records of its origin.
  *
  * @param jar empty for a bundled example, which its name identifies
+ * @param inputHashes blocks until the files have been hashed
  * @param checkNs how long it took to get this far, which counts as part of the submission
  */
-record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes inputHashes, long checkNs) {
+record Candidate(String name, CheckedProgram program, byte[] jar, Supplier<InputHashes> inputHashes, long checkNs) {
+    /** Also hashes the input, and so refuses a file that can't be read before anything runs. */
     static Candidate of(ProgramOptions options) {
-        try (var _ =
-                new ProgressLine(options.stderr(), () -> "checking " + options.name() + ", and reading its input")) {
-            return check(options);
+        try (var _ = progressOf(options)) {
+            return check(options, options::inputHashes);
         }
     }
 
-    private static Candidate check(ProgramOptions options) {
+    /** Returns while the input is still being hashed, so that its upload can begin. */
+    static Candidate toSubmit(ProgramOptions options) {
+        try (var _ = progressOf(options)) {
+            return check(options, () -> {});
+        }
+    }
+
+    private static ProgressLine progressOf(ProgramOptions options) {
+        return new ProgressLine(options.stderr(), () -> "checking " + options.name() + ", and reading its input");
+    }
+
+    private static Candidate check(ProgramOptions options, Runnable lastStep) {
         long startNs = System.nanoTime();
         byte[] jar = options.jarBytes();
         var _ = options.startHashing();
@@ -43,7 +56,8 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
             throw CommandException.badUsage(
                     options.name() + " changed while it was checked; try again once it is built");
         }
-        return new Candidate(options.name(), program, jar, options.inputHashes(), System.nanoTime() - startNs);
+        lastStep.run();
+        return new Candidate(options.name(), program, jar, options::inputHashes, System.nanoTime() - startNs);
     }
 
     /** Says what a run of this program in this process is made from. */
@@ -54,8 +68,8 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
                 Origin.codeSha256Of(program),
                 Runtime.version().toString(),
                 Build.describe(),
-                inputHashes.byName(),
-                inputHashes.settings());
+                inputHashes.get().byName(),
+                inputHashes.get().settings());
     }
 
     SubmittedRun submitTo(ClusterClient client, UUID identity, RunOptions booking, PrintWriter err) {
@@ -76,7 +90,7 @@ record Candidate(String name, CheckedProgram program, byte[] jar, InputHashes in
         String known = booking.key().isEmpty()
                 ? identity.toString()
                 : client.numbered(id).identity();
-        return new SubmittedRun(client, id, known, name, () -> Optional.of(inputHashes), startNs);
+        return new SubmittedRun(client, id, known, name, () -> Optional.of(inputHashes.get()), startNs);
     }
 
     private static String describe(UploadProgress upload) {

@@ -56,11 +56,11 @@ final class SubmitCommand extends Subcommand {
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
-                return submit(Candidate.of(program), booking, client);
+                return submit(Candidate.toSubmit(program), booking, client);
             }
         }
         // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
-        try (var check = new Background<>("check", () -> Candidate.of(program));
+        try (var check = new Background<>("check", () -> Candidate.toSubmit(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
                 var _ = new Background<>("send-ahead", () -> {
                     client.sendAhead(program.passedCode());

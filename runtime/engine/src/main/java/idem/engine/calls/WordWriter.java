@@ -1,7 +1,7 @@
 package idem.engine.calls;
 
-import idem.verifier.program.ValueTooLargeError;
 import idem.api.spi.NamedFuture;
+import idem.verifier.program.ValueTooLargeError;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package idem.engine.host;
 
-import idem.verifier.program.ValueTooLargeError;
 import idem.engine.futures.ValueDivergence;
 import idem.engine.plan.GraphRules;
 import idem.verifier.input.UnreadableInputError;
+import idem.verifier.program.ValueTooLargeError;
 import idem.verifier.runtime.Exceptions;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
@@ -65,7 +65,9 @@ final class MachineErrors {
         if (thrown instanceof StackOverflowError) {
             return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
         }
-        if (thrown instanceof GraphRules.Breach || thrown instanceof UnreadableInputError || thrown instanceof ValueTooLargeError) {
+        if (thrown instanceof GraphRules.Breach
+                || thrown instanceof UnreadableInputError
+                || thrown instanceof ValueTooLargeError) {
             return String.valueOf(thrown.getMessage());
         }
         if (thrown instanceof ValueDivergence) {

@@ -163,13 +163,15 @@ public final class ClusterClient implements AutoCloseable {
      * @throws UnconfirmedSubmissionException if the run may start all the same
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
-        return submit(UUID.randomUUID(), RunOptions.NONE, name, program, jar, new InputHashes(inputHashes), _ -> {});
+        return submit(
+                UUID.randomUUID(), RunOptions.NONE, name, program, jar, () -> new InputHashes(inputHashes), _ -> {});
     }
 
     /**
      * Does the same for a caller that must know the run's identity beforehand. It must be new. If a run has the booking's key
      * already, this returns that run, whose identity is another.
      *
+     * @param inputHashes is asked last, so that the files can be hashed while they are stored
      * @param onProgress hears, on any thread, how far the upload of the input has got
      * @throws KeyTakenException if that run is of another program or input
      */
@@ -179,7 +181,7 @@ public final class ClusterClient implements AutoCloseable {
             String name,
             CheckedProgram program,
             byte[] jar,
-            InputHashes inputHashes,
+            Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
         int[] cores = awaitMembers(1).live().stream()
                 .filter(node -> !node.draining())
@@ -191,7 +193,7 @@ public final class ClusterClient implements AutoCloseable {
                     program,
                     cores,
                     jar,
-                    InputHashes.CODEC.encode(inputHashes),
+                    inputHashes,
                     uploads,
                     (storedJar, storedHashes) -> new Origin(
                             name,
@@ -210,11 +212,10 @@ public final class ClusterClient implements AutoCloseable {
             CheckedProgram program,
             int[] cores,
             byte[] jar,
-            byte[] inputHashes,
+            Supplier<InputHashes> inputHashes,
             Uploads uploads,
             BiFunction<BlobRef, BlobRef, Origin> originOf) {
         uploads.start(jar);
-        uploads.start(inputHashes);
         Submission submission;
         List<byte[]> contents;
         List<BlobRef> stored;
@@ -223,8 +224,9 @@ public final class ClusterClient implements AutoCloseable {
                     program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
             uploads.start(submission.plan());
             uploads.start(submission.originals());
-            contents = Stream.concat(
-                            Stream.of(jar, inputHashes, submission.plan()), submission.packsAndOriginals().stream())
+            byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
+            uploads.start(hashes);
+            contents = Stream.concat(Stream.of(jar, hashes, submission.plan()), submission.packsAndOriginals().stream())
                     .toList();
             stored = await(uploads, contents);
         } catch (ClusterException e) {

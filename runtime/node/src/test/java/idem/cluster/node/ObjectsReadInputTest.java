@@ -159,7 +159,7 @@ class ObjectsReadInputTest {
                 "hashing",
                 Verifier.check(ProgramSource.ofClass(Hashing.class), input),
                 new byte[1],
-                InputHashes.NONE,
+                () -> InputHashes.NONE,
                 progress -> uploaded = progress);
     }
 

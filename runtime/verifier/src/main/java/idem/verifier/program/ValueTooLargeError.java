@@ -6,7 +6,8 @@ public final class ValueTooLargeError extends Error {
     public static final int MOST_WORDS = 2_047 << 18;
 
     private ValueTooLargeError() {
-        super("a value is too large to send, since the limit is just under 2 GiB; send it in parts, or have objects read it from the input");
+        super(
+                "a value is too large to send, since the limit is just under 2 GiB; send it in parts, or have objects read it from the input");
     }
 
     /** Throws if a value of so many 32-bit words can't be sent. */
