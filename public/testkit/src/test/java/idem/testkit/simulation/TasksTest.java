@@ -45,7 +45,7 @@ class TasksTest {
     }
 
     @Test
-    @OpenBug(name = "move-drops-work-done-ahead", symptom = LOST, sometimes = true)
+    @OpenBug(name = "moving-lender-loses-a-stall", symptom = LOST, sometimes = true)
     void soDoesOneThatLendsAndTakesShortcuts() {
         aNodeWorksAheadWhileWhatItWaitsForIsStalled(true, true);
     }
@@ -56,7 +56,6 @@ class TasksTest {
     }
 
     @Test
-    @OpenBug(name = "move-drops-work-done-ahead", symptom = LOST, sometimes = true)
     void norOneThatTakesShortcuts() {
         assertLendingDoesNotSlowIt(true);
     }

@@ -58,7 +58,6 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
-        channelTable.heldBatches.nextBatch(batch.length());
         in.seek(segmentsStart);
         long leastSlackNs = Long.MAX_VALUE;
         while (in.position() < segmentsEnd) {
@@ -80,7 +79,7 @@ public final class BatchReceiver {
             return false;
         }
         inbox.hash = endHash;
-        inbox.takeCopy(words, from, to);
+        inbox.takeCopy(words, from, to, positions);
         segments++;
         return true;
     }

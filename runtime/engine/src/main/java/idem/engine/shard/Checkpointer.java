@@ -54,11 +54,17 @@ final class Checkpointer {
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
     void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
+        parts.tasks.setMoving(interims.isMoving());
         int epoch = standing.epoch();
         if (isCheckpointDue) {
             checkpoint(standing.checkpointEpoch());
         } else if (interims.isDue(
-                slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
+                slices.enteredNs(),
+                replayNs(),
+                parts.tasks.redoneNs(),
+                parts.links.logBytes(),
+                slices.steps(),
+                parts.hasAwakeObjects())) {
             takeInterim(epoch);
         }
         interims.offerIfOwed(epoch, slices.enteredNs());

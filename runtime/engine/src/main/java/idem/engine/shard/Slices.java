@@ -40,6 +40,7 @@ final class Slices {
         server = new Server(
                 parts.population,
                 parts.services,
+                taskRunner,
                 this::isSliceOver,
                 parts.world.tuning().roundTrips());
     }
@@ -81,7 +82,6 @@ final class Slices {
     void enter() {
         enteredNs = parts.nowNs();
         parts.tracer.begin(WaitKind.MESSAGES, enteredNs);
-        parts.post.enterThread();
     }
 
     long run(Work work) {

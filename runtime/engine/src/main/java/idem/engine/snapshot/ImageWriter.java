@@ -98,6 +98,11 @@ public final class ImageWriter {
         out.expectHeap((long) HEAP_BYTES_PER_LASTING_BYTE * bytes.bytes().length);
     }
 
+    /** Notes memory that a reader will need, and that the bytes written don't show. */
+    public void expectHeap(long bytes) {
+        out.expectHeap(bytes);
+    }
+
     /** Writes the class of an object, and its length if it is an array. */
     public void writeBlank(Object object) {
         writeSymbol(ClassNames.nameOf(object.getClass()));
@@ -136,8 +141,27 @@ public final class ImageWriter {
         }
     }
 
+    /** Has {@code content} write a section, which {@link ImageReader#readSection} reads. Sections don't nest. */
+    public Section writeSection(Runnable content) {
+        ChunkWriter.Position start = cut().position();
+        content.run();
+        return cut().since(start);
+    }
+
+    /** Writes again what an earlier image's {@link #writeSection} did, whether or not that image was ever stored. */
+    public void repeat(Section section) {
+        cut().repeat(section);
+    }
+
     /** Ends the image. The writer is of no use afterwards. */
     public Image finish() {
-        return out.finish();
+        return out.flush().finish();
+    }
+
+    /** Makes what follows independent of what came before. */
+    private ChunkWriter cut() {
+        symbols.clear();
+        graphs.forgetClasses();
+        return out.flush();
     }
 }

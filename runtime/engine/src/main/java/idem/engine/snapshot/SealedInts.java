@@ -21,6 +21,10 @@ public final class SealedInts {
         lengthBytes = Math.toIntExact(bytes);
     }
 
+    public int length() {
+        return lengthBytes / Integer.BYTES;
+    }
+
     public int[] part(int index) {
         return parts[index];
     }
@@ -28,7 +32,7 @@ public final class SealedInts {
     void copyTo(byte[] target, int offset) {
         int at = offset;
         for (int[] part : parts) {
-            ArrayBytes.copy(part, 0, target, at, part.length * Integer.BYTES);
+            ArrayBytes.copy(part, 0, target, at, ArrayBytes.size(part));
             at += part.length * Integer.BYTES;
         }
     }
