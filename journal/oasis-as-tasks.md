@@ -40,3 +40,7 @@ instead of 100, with two tasks ahead instead of three, and sampling a row in one
 **Tried on the sampling loop,** alternately, with 200 samples on 8 cores, in processor seconds: as it was, 112, 103 and 115; with 64 columns at once, 111, 107 and 111, which was not kept; with Philox's
 rounds written out, 105, 100 and 109. That is still about 40 ns for an item's sample through to the summaries, on a crowded machine. We reckon 10 ns for the arithmetic: half a Philox block,
 two table look-ups, and seven passes over a row. The profile is flat, and about a sixth of it is the checks for suspension in short loops. `Lanes` was not tried, since its kernels can't index a table.
+
+**What is left of the mean run.** With a load of about 50, alternately on two cores, the first design took 18.6, 17.6 and 14.9 s, and this one 10.1, 11.5 and 11.6, which is 0.65. On a node that is up, the run itself takes 1.4 to 2.2 s.
+The rest is fixed: `hello` takes 4.6 s, the client's check about 3.5, and the leader repeats all of that but the wiring. Of the check, reading the code is 44%, the wiring 22% and making the code suspendable 22%. So no change to the model can reach 0.4.
+`run` now has the JIT's options that `submit` has, with which one check took 3.0 s instead of 3.75. Without C2 it took 2.3 s, but a wiring that reads gigabytes needs C2.

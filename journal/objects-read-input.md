@@ -35,5 +35,33 @@ A cursor's window and a Parquet column's decoded page are `transient`, which `La
 at stale bytes beyond the window, which a restored window would lack. They are now cleared at each refill.
 
 ## The main job
-The last row may be invalid, and nothing may be published before that is known. The wiring checks the first 4 MiB, and the group checks the rest in tasks while the first period runs. Tasks are not requests,
-so the objects, the requests and the receipt are what they were. A run that an `InvalidInputException` halts before any result is reported as the wiring's refusal is.
+The last row may be invalid, and nothing may be published before that is known. Commit 16af9fa2 had the wiring check the first 4 MiB, and the group check the rest in tasks while the first period ran.
+That was a wrong guess. On 64 one-core machines those tasks put 1.9 to 2.4 s on the path to the first result: all ten ran on the group's one cold core, since awaited tasks are never lent.
+And they spared the client next to nothing, since cutting splits is a pass of its own. `idem check` on 43 MB of events, alternately:
+
+| the wiring | seconds |
+| --- | --- |
+| cuts splits, and checks the first | 1.11, 1.12, 1.16, 1.40 |
+| **checks every row, and keeps none** | 1.10, 1.19, 1.16, 1.45 |
+
+So the wiring checks them all, and `check` and `submit --detach` still refuse any mistake. One thing stays from the first design: a run that an `InvalidInputException` halts before any result is reported as the wiring's refusal is.
+
+Streaming did not shorten the submission. On three cores that also ran three nodes, `flood` was accepted after 2.8 to 4.4 s before, and 3.5 to 4.6 s with the first design; `million-short` on one node after 10.5 and 8.6 s, against 9.9 and 8.8.
+The text is larger than the arrays were, 43 MB against 37. Of one submission's 3.5 s, the JVM and the code's check took 1.2, the wiring 0.4, the graph and the rewrite 0.2, the packs 0.6, the rest of the input's upload 0.3 and the leader's check 0.75.
+What is gained is that the catalogue starts on its first 8 MiB, that no checkpoint hashes it, and that the next run does not send it. None of those was timed apart.
+
+## Against the aims
+[The figures](../docs/input.md#speed) are from three cores of a machine with a load of 35 to 55.
+
+- **Memory** is met. 6.1 GiB, with a file of 4.4 GiB, gave DuckDB's sum and the reference's receipt through a kill, with heaps of 512 MiB in the client and the reference, and 1 GiB in three nodes.
+  On eight nodes, `rollup` over 1.1 GiB gave the reference's bytes after a voter was paused and another killed during the upload, and a disk wiped, a node paused and the caches' files overwritten during the run.
+- **The upload** took 1.45 times as long as hashing and copying for 6.1 GiB, but 1.9 and 4 times for smaller inputs, and the copies' own speed varied between 0.6 and 1.5 GB/s. So the aim of 1.5 is missed. It is bound by the processors: for 1.6 GiB the client
+  and each node took 10 to 13 core-seconds. The client cuts and encodes each piece anew for each holder, which is four fifths of what it allocates. The parallel collector gained nothing (13.4 and 14.6 s against 13.5 and 13.2).
+- **Twice DuckDB's time** is just met for 6.1 GiB of CSV that the cluster has already, on three cores, and missed for Parquet, at seven times. DuckDB reads one column, while the client hashes the whole file twice: once for the manifest, on one core, and
+  once by chunk. Those two now overlap, which shows no gain on three full cores. More cores will widen the gap, since the first hash stays at about 1.2 GB/s.
+
+## Not built
+| option | why not |
+| --- | --- |
+| Remember each file's hashes under its size and times, as Git's index does. | It would close most of the gap to DuckDB. But a writer through a memory map, or a stale attribute on a network disk, would then give yesterday's answer with a manifest that agrees. |
+| Three copies of the input, spread over all servers. | It would lift the limit of one voter's disk. But `ReplicationPolicy` has one rule for all durable blobs, and repair, trimming, drains and the census would each have to learn a blob's kind. A detached run could also lose its input in a fault that its program survives. |

@@ -69,6 +69,23 @@ class JavaClientTest {
     }
 
     @Test
+    void aRunReadsTheResultsOfAnEarlierOne() throws Exception {
+        Run earlier = idem.submit(pricing.set("shares", "4"));
+        var _ = earlier.await(folder.resolve("prices"));
+        Path echo = folder.resolve("echo.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Echo", echo);
+
+        Outcome later = idem.submit(Submission.ofJar(echo).inputFrom(earlier)).await(folder.resolve("out"));
+
+        Path first =
+                folder.resolve("prices").resolve(Files.readString(later.files().get("name.txt")));
+        assertThat(later.files().get("echo.txt")).hasSameBinaryContentAs(first);
+        assertThat(Invocation.of("verify", echo, "--input", folder.resolve("prices"), "--out", folder.resolve("out"))
+                        .exitCode())
+                .isZero();
+    }
+
+    @Test
     void oneProcessRunsManyCommandsAndThisJvmIsLeftAsItWas() throws Exception {
         Locale locale = Locale.getDefault();
         TimeZone zone = TimeZone.getDefault();

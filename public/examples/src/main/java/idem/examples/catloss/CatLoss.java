@@ -29,7 +29,7 @@ public final class CatLoss implements Program {
         List<Treaty> treaties = Treaty.read(wiring.input());
         List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
         InputFile events = wiring.input().file("events.csv");
-        var check = new EventCheck(events, settings);
+        Events.check(events, settings);
 
         // The order of declaration breaks ties between equal keys: the catalogue goes first, and policies by their ids.
         Catalogue catalogue = wiring.declare("catalogue", Catalogue.class);
@@ -47,9 +47,7 @@ public final class CatLoss implements Program {
         }
         Publisher results = wiring.publisher("period-*.csv", "books.csv", "summary.csv");
         Group group = wiring.create(
-                "group",
-                Group.class,
-                new PublishingGroup(settings, check, wiring.sender(catalogue), bookSenders, results));
+                "group", Group.class, new PublishingGroup(settings, wiring.sender(catalogue), bookSenders, results));
 
         for (int id = 0; id < books.length; id++) {
             wiring.define(books[id], new TreatyBook(settings, treaties.get(id), group));

@@ -19,7 +19,7 @@ record EventCatalogue(
     public void run() {
         List<Future<Double>> unawaited = new ArrayList<>();
         int firstUnawaited = 0;
-        var events = new Dispatch(Events.open(file, settings), perils);
+        var events = new Dispatch(new Events(file, settings), perils);
         for (int sent = 0; sent < settings.periods(); ) {
             int end = sent + lookahead.burstAfter(sent);
             for (int period = sent; period < end; period++) {

@@ -1,15 +1,10 @@
 package idem.examples.catloss;
 
 import idem.api.InputFile;
-import idem.api.Split;
 import idem.api.Table;
-import java.util.List;
 
 /** A cursor over {@code events.csv}, which checks each row. There are millions, so nobody keeps them. */
 final class Events {
-    private static final String[] COLUMNS = {"event", "year", "peril", "position", "radius", "severity"};
-    private static final int SPLIT_BYTES = 4 << 20;
-
     private final Table rows;
     private final Settings settings;
 
@@ -19,19 +14,15 @@ final class Events {
     double radius;
     double severity;
 
-    /** Takes the year of the event that comes before these rows, or 0. */
-    Events(Table rows, Settings settings, int previousYear) {
-        this.rows = rows;
+    Events(InputFile file, Settings settings) {
+        this.rows = Table.open(file, "event", "year", "peril", "position", "radius", "severity");
         this.settings = settings;
-        this.year = previousYear;
     }
 
-    static Events open(InputFile file, Settings settings) {
-        return new Events(Table.open(file, COLUMNS.clone()), settings, 0);
-    }
-
-    static List<Split> splits(InputFile file) {
-        return Table.splits(file, SPLIT_BYTES, COLUMNS.clone());
+    /** Reads every event, since even the last may be invalid, and must be refused before any result. */
+    static void check(InputFile file, Settings settings) {
+        var events = new Events(file, settings);
+        while (events.next()) {}
     }
 
     /** Moves to the next event, or returns false if there is none. */

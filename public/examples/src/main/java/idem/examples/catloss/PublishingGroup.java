@@ -16,7 +16,6 @@ final class PublishingGroup implements Group, Selective {
     private static final int INDEX_LAG_PERIODS = 2;
 
     private final Settings settings;
-    private final EventCheck check;
     private final Sender catalogue;
     private final Sender[] books;
     private final Publisher results;
@@ -25,9 +24,8 @@ final class PublishingGroup implements Group, Selective {
     private final List<String> bookRows = new ArrayList<>();
     private int periodsEnded;
 
-    PublishingGroup(Settings settings, EventCheck check, Sender catalogue, Sender[] books, Publisher results) {
+    PublishingGroup(Settings settings, Sender catalogue, Sender[] books, Publisher results) {
         this.settings = settings;
-        this.check = check;
         this.catalogue = catalogue;
         this.books = books;
         this.results = results;
@@ -42,9 +40,6 @@ final class PublishingGroup implements Group, Selective {
 
     @Override
     public Future<Double> index(int period) {
-        if (period == 0) {
-            check.start();
-        }
         if (period < INDEX_LAG_PERIODS) {
             return Future.of(1.0);
         }
@@ -81,7 +76,6 @@ final class PublishingGroup implements Group, Selective {
 
     /** Publishes the next period, and returns its gross. */
     private double endPeriod() {
-        check.finish();
         serveEachBook();
         StringBuilder text = new StringBuilder("year,gross,gross_bits,ceded,ceded_bits,trail\n");
         double total = 0;
