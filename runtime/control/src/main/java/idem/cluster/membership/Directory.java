@@ -100,11 +100,12 @@ public final class Directory implements DiskDirectory {
     public Grid grid(ClusterConfig config, List<Address> voters) {
         Index now = index;
         List<Address> live = now.live().stream().map(Disk::address).toList();
+        int leastCores = now.byDisk().values().stream().filter(node -> !node.standing().isRetired()).mapToInt(node -> node.who().cores()).min().orElse(1);
         return new Grid(
                 GridPositions.of(now.byDisk().values()),
                 live,
                 voters,
-                config.isLarge(now.known().size()));
+                config.isLarge(now.known().size(), leastCores));
     }
 
     /** Lists every disk that has been heard of, by its number. */

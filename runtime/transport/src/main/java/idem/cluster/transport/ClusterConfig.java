@@ -31,6 +31,9 @@ public record ClusterConfig(
         @Nullable Path folder) {
     public static final int USUAL_DIRECT_UP_TO = 48;
 
+    private static final int MANY_CORES = 4;
+    private static final long DIRECT_FACTOR_OF_MANY_CORES = 3;
+
     private static final String FILE = "cluster.properties";
 
     public ClusterConfig {
@@ -142,7 +145,13 @@ public record ClusterConfig(
 
     /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */
     public boolean isLarge(int nodes) {
-        return Math.max(nodes, founders.size()) > directUpTo;
+        return isLarge(nodes, 1);
+    }
+
+    /** Does the same for nodes of at least so many cores. Large ones fill their writes anyway, so a grid would only double their bytes. */
+    public boolean isLarge(int nodes, int leastCores) {
+        long mostDirect = leastCores >= MANY_CORES ? DIRECT_FACTOR_OF_MANY_CORES * directUpTo : directUpTo;
+        return Math.max(nodes, founders.size()) > mostDirect;
     }
 
     /** Refuses an address that this cluster could reach, or be reached on, only in the clear. */
