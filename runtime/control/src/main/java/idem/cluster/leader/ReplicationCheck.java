@@ -29,6 +29,8 @@ final class ReplicationCheck {
     /** A copy that was read back so lately, as each is when it is written, is not read again. */
     private static final Duration READ_WITHIN = Duration.ofSeconds(10);
 
+    private static final Duration EVER = Duration.ofMillis(Long.MAX_VALUE);
+
     /** Gigabytes take long to store, and reading the first of them back would take as long again, so they are allowed more. */
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
 
@@ -51,11 +53,20 @@ final class ReplicationCheck {
 
     /** Has an entry committed, or fails with {@link TooFewCopiesException}. */
     CompletableFuture<Ledger> name(List<BlobRef> blobs, Supplier<CompletableFuture<Ledger>> commit) {
+        return name(blobs, Set.of(), commit);
+    }
+
+    /**
+     * Does the same where the ledger has named some of the blobs already, and so has had them repaired. Their holders need not read
+     * them back, which would take too long for all of a large result.
+     */
+    CompletableFuture<Ledger> name(
+            List<BlobRef> blobs, Set<BlobRef> named, Supplier<CompletableFuture<Ledger>> commit) {
         Naming naming = new Naming(blobs);
         namings.add(naming);
         blobs.forEach(blob -> givenUpNs.remove(blob.sha256()));
         long begunNs = term.loop().nanoTime();
-        return new Inquiry(blobs)
+        return new Inquiry(blobs, named)
                 .ask()
                 .thenCompose(_ -> {
                     naming.proposedAt = term.ledger().version();
@@ -63,7 +74,7 @@ final class ReplicationCheck {
                 })
                 .thenCompose(ledger -> term.loop().nanoTime() - begunNs < STALE_NS
                         ? CompletableFuture.completedFuture(ledger)
-                        : new Inquiry(blobs).ask().thenApply(_ -> ledger))
+                        : new Inquiry(blobs, named).ask().thenApply(_ -> ledger))
                 .whenCompleteAsync((_, _) -> namings.remove(naming), term.loop());
     }
 
@@ -104,19 +115,36 @@ final class ReplicationCheck {
     /** Asks every holder, and ends as soon as enough have answered. */
     private final class Inquiry {
         private final List<BlobRef> blobs;
+        private final Set<BlobRef> named;
         private final Map<String, List<NodeRecord>> witnesses = new HashMap<>();
         private final CompletableFuture<Void> verdict = new CompletableFuture<>();
         private int awaited;
 
-        Inquiry(List<BlobRef> blobs) {
+        Inquiry(List<BlobRef> blobs, Set<BlobRef> named) {
+            this.named = named;
             this.blobs = blobs;
         }
 
         CompletableFuture<Void> ask() {
+            List<BlobRef> fresh =
+                    blobs.stream().filter(blob -> !named.contains(blob)).toList();
+            ask(
+                    fresh,
+                    READ_WITHIN.plusSeconds(
+                            fresh.stream().mapToLong(BlobRef::size).sum() / SLOWEST_BYTES_PER_SECOND));
+            ask(
+                    blobs.stream()
+                            .filter(named::contains)
+                            .map(term.ledger()::locate)
+                            .toList(),
+                    EVER);
+            judge();
+            return verdict;
+        }
+
+        private void ask(List<BlobRef> some, Duration readWithin) {
             List<NodeRecord> nodes = term.ledger().roster().disks();
-            Duration readWithin = READ_WITHIN.plusSeconds(
-                    blobs.stream().mapToLong(BlobRef::size).sum() / SLOWEST_BYTES_PER_SECOND);
-            Holders.byDisk(blobs).subMap(0, nodes.size()).forEach((disk, held) -> {
+            Holders.byDisk(some).subMap(0, nodes.size()).forEach((disk, held) -> {
                 NodeRecord node = nodes.get(disk);
                 if (node.isLive()) {
                     awaited++;
@@ -124,8 +152,6 @@ final class ReplicationCheck {
                             .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
                 }
             });
-            judge();
-            return verdict;
         }
 
         private void hear(NodeRecord node, List<String> hashes) {

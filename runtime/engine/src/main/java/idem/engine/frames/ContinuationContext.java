@@ -3,6 +3,7 @@ package idem.engine.frames;
 import idem.verifier.outcome.Backtraces;
 import idem.verifier.program.Stacks;
 import idem.verifier.runtime.MachineFailures;
+import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.suspension.FrameHeader;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -49,6 +50,8 @@ public final class ContinuationContext {
 
     private @Nullable Object calleeResult;
     private @Nullable Throwable calleeFailure;
+
+    private @Nullable Workspace workspace;
 
     ContinuationContext() {}
 
@@ -97,6 +100,10 @@ public final class ContinuationContext {
     public void pollWhileBlocked() {
         var _ = refuelAndAsk();
         pollSoon();
+    }
+
+    void allowKernels() {
+        workspace = new Workspace();
     }
 
     void nudge() {
@@ -230,6 +237,11 @@ public final class ContinuationContext {
         if (isTestDue()) {
             var _ = refuelAndAsk();
         }
+    }
+
+    /** {@return null unless this thread may run loops in vectors} */
+    public @Nullable Workspace workspace() {
+        return workspace;
     }
 
     /** Precedes a leaf in a method that the JDK or an initializer may have called. */
