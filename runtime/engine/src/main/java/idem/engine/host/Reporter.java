@@ -49,6 +49,7 @@ final class Reporter {
     private long reportedUnguarded;
     private long reportedLendableNs;
     private int reportedAgreedIn;
+    private int reportedEpoch;
     private long poll;
 
     private List<Integer> reportedUnreachable = List.of();
@@ -100,15 +101,18 @@ final class Reporter {
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
+        boolean agreed = agreementOf(runners).epoch() != reportedAgreedIn;
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
-                || agreementOf(runners).epoch() != reportedAgreedIn
+                || agreed
                 || unguarded(runners) > reportedUnguarded
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         boolean flooded = lendableNs(runners) > 2 * reportedLendableNs + FLOOD_NS;
-        return flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
+        // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first report.
+        boolean caughtUp = agreed && reportedEpoch == standing.epoch();
+        return caughtUp || flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
     void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
@@ -131,6 +135,7 @@ final class Reporter {
                 checkpoints.size() == runners.size() ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
+        reportedEpoch = standing.epoch();
         network.toCoordinator(new Report.Status(
                         standing.epoch(),
                         standing.checkpointWanted(),
