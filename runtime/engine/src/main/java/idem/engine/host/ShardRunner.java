@@ -458,6 +458,9 @@ final class ShardRunner implements Driver, Contention.Contender {
             throttle.stopWaiting();
         }
         took(running, running.run(work));
+        if (work == Work.OBJECTS) {
+            fillBatches(running);
+        }
         if (dismissed) {
             return;
         }
@@ -469,6 +472,21 @@ final class ShardRunner implements Driver, Contention.Contender {
         if (!dismissed) {
             leave(running);
         }
+    }
+
+    /** Lets a shard with many receivers run on before it sends. It takes its mail meanwhile, since others may wait for that. */
+    private void fillBatches(Shard running) {
+        for (int left = running.slicesPerTurn() - 1; left > 0 && mayRunOn(running); left--) {
+            var _ = running.stepAside();
+            takeMail(running);
+            if (mayRunOn(running)) {
+                took(running, running.run(Work.OBJECTS));
+            }
+        }
+    }
+
+    private boolean mayRunOn(Shard running) {
+        return !dismissed && running.hasAwakeObjects() && !isPaused() && !isHurried();
     }
 
     private void leave(Shard running) {

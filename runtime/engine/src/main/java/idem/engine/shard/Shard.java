@@ -230,6 +230,11 @@ public final class Shard {
         return slices.runTurn(entered, startNs);
     }
 
+    /** Returns how many slices of objects should pass before it leaves, since that costs a batch for each receiver. */
+    public int slicesPerTurn() {
+        return parts.links.slicesPerTurn();
+    }
+
     /** Hands those shards what it can directly, and says whether there is anything else to {@link #send}. */
     public boolean pack(FusedShards others) {
         return parts.dispatch.pass(others) || parts.subscriptions.hasNews() || parts.links.hasUnflushed();

@@ -27,10 +27,6 @@ final class Slices {
     private boolean sliced;
 
     private long sliceEndNs;
-
-    /** How long it may go on after that, unless the worker is urgently wanted. */
-    private long overtimeNs;
-
     private long computingSlices;
     private long lendableTaskNs;
 
@@ -164,16 +160,13 @@ final class Slices {
         // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
         flushSubscriptions();
         parts.links.flush();
-        int slices = work == Work.OBJECTS ? parts.links.slicesPerTurn() : 1;
         beginSlice(work, parts.nowNs(), parts.world.tuning().sliceNs());
-        overtimeNs = (slices - 1) * parts.world.tuning().sliceNs();
     }
 
     private void beginSlice(Work work, long nowNs, long lengthNs) {
         receivingNs += nowNs - enteredNs;
         sliced = true;
         sliceEndNs = nowNs + lengthNs;
-        overtimeNs = 0;
         inTasks = work == Work.TASKS;
         parts.tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);
         stage = CoreActivity.Stage.OBJECTS;
@@ -192,7 +185,7 @@ final class Slices {
         long nowNs = parts.nowNs();
         parts.tracer.sample(nowNs);
         long leftNs = sliceEndNs - nowNs;
-        return leftNs + overtimeNs <= 0
+        return leftNs <= 0
                 || (!inTasks && parts.isCrowded())
                 || (leftNs < MOST_GIVEN_UP * parts.world.tuning().sliceNs() && parts.driver.isHurried());
     }
