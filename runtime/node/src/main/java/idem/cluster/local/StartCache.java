@@ -74,7 +74,7 @@ public final class StartCache {
         return command;
     }
 
-    List<String> optionsToUse() {
+    public List<String> optionsToUse() {
         return portable(NO_PROFILES, "-XX:AOTCache=" + file);
     }
 

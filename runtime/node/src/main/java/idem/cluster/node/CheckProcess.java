@@ -1,5 +1,10 @@
 package idem.cluster.node;
 
+import idem.cluster.local.StartCache;
+import idem.verifier.JvmSettings;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.time.Tasks;
@@ -87,19 +92,21 @@ final class CheckProcess {
 
     static Process start() throws IOException {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
-        return new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        // The cache is of full use only with the options that it was made with.
+        command.addAll(JvmSettings.OPTIONS);
+        StartCache.ofThisBuild().filter(StartCache::exists).ifPresent(cache -> command.addAll(cache.optionsToUse()));
+        Collections.addAll(command,
                         "-Xms48m",
                         "-Xmx" + (heapBytes >> 20) + "m",
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         "-XX:-UsePerfData",
                         "-Xlog:disable",
-                        "--sun-misc-unsafe-memory-access=allow",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        CheckProcess.class.getName())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                        CheckProcess.class.getName());
+return new ProcessBuilder(command)                .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }
 
