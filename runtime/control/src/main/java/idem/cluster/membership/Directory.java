@@ -100,7 +100,11 @@ public final class Directory implements DiskDirectory {
     public Grid grid(ClusterConfig config, List<Address> voters) {
         Index now = index;
         List<Address> live = now.live().stream().map(Disk::address).toList();
-        int leastCores = now.byDisk().values().stream().filter(node -> !node.standing().isRetired()).mapToInt(node -> node.who().cores()).min().orElse(1);
+        int leastCores = now.byDisk().values().stream()
+                .filter(node -> !node.standing().isRetired())
+                .mapToInt(node -> node.who().cores())
+                .min()
+                .orElse(1);
         return new Grid(
                 GridPositions.of(now.byDisk().values()),
                 live,

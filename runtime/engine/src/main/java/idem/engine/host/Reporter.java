@@ -110,7 +110,8 @@ final class Reporter {
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         boolean flooded = lendableNs(runners) > 2 * reportedLendableNs + FLOOD_NS;
-        // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first report.
+        // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
+        // report.
         boolean caughtUp = agreed && reportedEpoch == standing.epoch();
         return caughtUp || flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }

@@ -1,21 +1,21 @@
 package idem.cluster.node;
 
-import idem.cluster.local.StartCache;
-import idem.verifier.JvmSettings;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.cluster.local.StartCache;
 import idem.cluster.time.Tasks;
 import idem.engine.plan.SecondCheck;
+import idem.verifier.JvmSettings;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -92,21 +92,24 @@ final class CheckProcess {
 
     static Process start() throws IOException {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
-        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         // The cache is of full use only with the options that it was made with.
         command.addAll(JvmSettings.OPTIONS);
         StartCache.ofThisBuild().filter(StartCache::exists).ifPresent(cache -> command.addAll(cache.optionsToUse()));
-        Collections.addAll(command,
-                        "-Xms48m",
-                        "-Xmx" + (heapBytes >> 20) + "m",
-                        "-XX:+UseSerialGC",
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:-UsePerfData",
-                        "-Xlog:disable",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        CheckProcess.class.getName());
-return new ProcessBuilder(command)                .redirectError(ProcessBuilder.Redirect.DISCARD)
+        Collections.addAll(
+                command,
+                "-Xms48m",
+                "-Xmx" + (heapBytes >> 20) + "m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-Xlog:disable",
+                "-cp",
+                System.getProperty("java.class.path"),
+                CheckProcess.class.getName());
+        return new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }
 

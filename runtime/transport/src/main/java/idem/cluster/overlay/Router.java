@@ -1,16 +1,16 @@
 package idem.cluster.overlay;
 
-import idem.cluster.transport.Service;
-import idem.cluster.transport.Linger;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Call;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Lane;
+import idem.cluster.transport.Linger;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Route;
+import idem.cluster.transport.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -260,12 +260,15 @@ public final class Router {
     /** What one hub sends another is what the run waits for, so that is never held. */
     private Frame gather(Address hop, Address next, Frame frame) {
         Grid now = grid;
-        boolean isUrgentPacket = frame.kind() == Frame.Kind.MESSAGE && frame.service() == Service.HOST && frame.linger().equals(Linger.NONE);
+        boolean isUrgentPacket = frame.kind() == Frame.Kind.MESSAGE
+                && frame.service() == Service.HOST
+                && frame.linger().equals(Linger.NONE);
         if (!isUrgentPacket || !now.isDedicated(next) || now.isDedicated(hop)) {
             return frame;
         }
         long nowNs = links.loop().nanoTime();
-        return frame.lingering(fanIns.computeIfAbsent(next, _ -> new FanIn(nowNs)).admit(hop.key(), nowNs));
+        return frame.lingering(
+                fanIns.computeIfAbsent(next, _ -> new FanIn(nowNs)).admit(hop.key(), nowNs));
     }
 
     private PeerSession pairWith(Address peer) {

@@ -17,7 +17,8 @@ final class ReceiveBuffer {
     /** Returns null, which leaves it to the system, unless so much is allowed. A smaller size would be granted, and never grow. */
     static @Nullable Integer bytes() {
         try {
-            long allowed = Long.parseLong(Files.readAllLines(Path.of("/proc/sys/net/core/rmem_max")).getFirst());
+            long allowed = Long.parseLong(
+                    Files.readAllLines(Path.of("/proc/sys/net/core/rmem_max")).getFirst());
             return allowed >= WANTED_BYTES ? WANTED_BYTES : null;
         } catch (IOException notLinux) {
             return null;

@@ -1,6 +1,7 @@
 package idem.cluster.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class FanInTest {
@@ -31,7 +32,8 @@ class FanInTest {
         var outcome = new StringBuilder();
         senders.chars().forEach(sender -> {
             nowNs += MS;
-            outcome.appendCodePoint(fanIn.admit(sender, nowNs).equals(FanIn.HOLD) ? sender : Character.toUpperCase(sender));
+            outcome.appendCodePoint(
+                    fanIn.admit(sender, nowNs).equals(FanIn.HOLD) ? sender : Character.toUpperCase(sender));
         });
         return outcome.toString();
     }
