@@ -50,7 +50,6 @@ final class Sockets implements AutoCloseable {
     private static final String CLOSED = "this end is shutting down";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
-    private final @Nullable Integer receiveBytes = ReceiveBuffer.bytes();
     private final boolean epoll = Epoll.isAvailable();
     private final @Nullable SslContext accepting;
     private final @Nullable SslContext dialling;
@@ -82,7 +81,6 @@ final class Sockets implements AutoCloseable {
                 .group(loops)
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.SO_RCVBUF, receiveBytes)
                 .childHandler(initializer(accepting, connections))
                 .bind(local)
                 .awaitUninterruptibly();
@@ -98,7 +96,6 @@ final class Sockets implements AutoCloseable {
                 .group(loop)
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
-                .option(ChannelOption.SO_RCVBUF, receiveBytes)
                 .disableResolver()
                 .handler(initializer(dialling, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
