@@ -1,9 +1,7 @@
 package idem.testkit.simulation;
 
-import idem.engine.checkpoint.Layer;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
-import idem.engine.run.ShardRecord;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +12,11 @@ record LocalRecovery(Cluster cluster) implements Checker {
 
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
-        for (ShardRecord shard : before.course().shards()) {
-            for (Layer layer : shard.checkpoint()) {
-                if (cluster.storage.wasDropped(layer)) {
-                    breach.accept("a disk was told to drop a layer of epoch " + layer.epoch() + " that is in use");
-                }
-            }
-        }
+        before.course()
+                .layersInUse()
+                .filter(cluster.storage::wasDropped)
+                .forEach(layer ->
+                        breach.accept("a disk was told to drop a layer of epoch " + layer.epoch() + " that is in use"));
         if (!(command instanceof RunCommand.Reassign reassign) || after.recoveries() == before.recoveries()) {
             return;
         }

@@ -453,7 +453,7 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
-                if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.size())) {
+                if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
                     report();
                 }
             }

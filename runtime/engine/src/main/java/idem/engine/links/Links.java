@@ -265,12 +265,17 @@ public final class Links {
 
     /** Says whether the checkpoint has heard from all the receivers that it asked. */
     public boolean canSeal() {
-        return outgoing.values().stream().allMatch(OutLink::canSeal);
+        return outgoing.values().stream().allMatch(link -> link.canSeal(checkpointed));
     }
 
     /** Says whether all that was sent before the checkpoint is known to have arrived. */
     public boolean hasAllArrived() {
         return outgoing.values().stream().allMatch(OutLink::hasAllArrived);
+    }
+
+    /** Says whether a seal that was made in {@code epoch} may have relied on the checkpoint of a receiver that is now lost. */
+    public boolean hasLostReceiverSince(int epoch) {
+        return outgoing.values().stream().anyMatch(link -> link.logBytes() > 0 && link.wasReplacedAfter(epoch));
     }
 
     public List<InFlight> seal() {

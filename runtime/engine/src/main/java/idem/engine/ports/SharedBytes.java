@@ -43,9 +43,19 @@ public final class SharedBytes {
         return length;
     }
 
-    /** Shares some of these bytes again, to be released by themselves. {@code from} is an index in the array. */
+    /** Says whether the array has an owner, who keeps it whether or not it is shared. */
+    public boolean hasOwner() {
+        return readers != null;
+    }
+
+    /**
+     * Shares some of these bytes again, to be released by themselves. {@code from} is an index in the array. If that has no
+     * owner they are copied, so that they don't keep the rest alive.
+     */
     public SharedBytes part(int from, int count) {
-        return new SharedBytes(array, from, count, readers);
+        return hasOwner()
+                ? new SharedBytes(array, from, count, readers)
+                : of(Arrays.copyOfRange(array, from, from + count), 0);
     }
 
     public void release() {
