@@ -19,6 +19,7 @@ import idem.engine.serving.Population;
 import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
 import idem.engine.snapshot.Paging;
+import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;
@@ -100,9 +101,11 @@ final class ShardParts {
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
                 futures,
+                this::awaitTask,
                 population::taskThrew,
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
+        futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
         stalls = new StallFinder(index, population, this::passOn);
     }
@@ -134,6 +137,10 @@ final class ShardParts {
 
     private void await(Cell future) {
         services.await(future);
+    }
+
+    private void awaitTask(OwnTask task) {
+        services.await(task);
     }
 
     void leaveIfDismissed() {
