@@ -39,10 +39,17 @@ final class CheckpointScheduler {
     /** With much to replay, a rest may shrink to this. */
     private static final long LEAST_RESTS_PER_STALL = 3;
 
+    /** Each round of a run with hubs waits for every node, and so for the slowest of their checkpoints, which no host can see. */
+    private static final long LEAST_REST_WITH_HUBS_NS = 6_000_000_000L;
+
+    private static final long MOST_REPLAY_WITH_HUBS_NS = 3 * MOST_REPLAY_NS;
+
     private final long beganNs;
     private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
 
+    private boolean hasHubs;
+    private long earliestWithHubsNs;
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
@@ -53,12 +60,18 @@ final class CheckpointScheduler {
 
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
+        earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
         calledNs = nowNs;
         committedCallNs = nowNs;
 
         earliestNs = nowNs + USUAL_LEAST_REST_NS;
         earliestWhileAheadNs = earliestNs;
         latestNs = earliestNs;
+    }
+
+    /** Hears whether the run is so large that some of its hubs have machines to themselves. */
+    void setHasHubs(boolean dedicated) {
+        hasHubs = dedicated;
     }
 
     void called(long nowNs) {
@@ -75,6 +88,7 @@ final class CheckpointScheduler {
     void completed(long nowNs, long longestSnapshotNs, double busiestNode) {
         tookNs = nowNs - calledNs;
         committedCallNs = calledNs;
+        earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
         putOff = false;
         replayDueNsByNode.clear();
         nodesAhead.clear();
@@ -92,6 +106,7 @@ final class CheckpointScheduler {
 
     /** Hears how long the replay would take if {@code node} were lost now, and expects that to grow as it has. */
     void heard(long nowNs, int node, long replayNs) {
+        earliestWithHubsNs = replayNs > MOST_REPLAY_WITH_HUBS_NS ? nowNs : earliestWithHubsNs;
         double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
         double leftNs = (double) (MOST_REPLAY_NS - replayNs) / growth - (double) tookNs;
         replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
@@ -116,6 +131,7 @@ final class CheckpointScheduler {
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
+                && (!hasHubs || nowNs - earliestWithHubsNs >= 0)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }

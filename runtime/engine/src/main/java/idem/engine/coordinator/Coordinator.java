@@ -127,6 +127,7 @@ public final class Coordinator {
             var views = new Views(state, pool.live(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
+            scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
             broadcaster.announce(views, previous, checkpointWanted);
         }

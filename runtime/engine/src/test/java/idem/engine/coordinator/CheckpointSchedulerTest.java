@@ -71,6 +71,16 @@ class CheckpointSchedulerTest {
     }
 
     @Test
+    void aRunWithHubsRestsLongerUnlessItsReplayGetsVeryLong() {
+        scheduler.setHasHubs(true);
+        checkpoint(300, 10, 0.8);
+        assertThat(restMs(sinceMs -> sinceMs / 2)).isEqualTo(6_000);
+
+        checkpoint(300, 10, 0.8);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(5_000);
+    }
+
+    @Test
     void measuresAYoungRunAgainSoon() {
         nowMs = 2_500;
         checkpoint(1_000, 10, 0.8);
