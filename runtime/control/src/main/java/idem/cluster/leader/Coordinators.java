@@ -67,6 +67,7 @@ final class Coordinators {
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
+    private final NodeSpeeds speeds = new NodeSpeeds();
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
@@ -121,6 +122,11 @@ final class Coordinators {
         execute(() -> List.copyOf(byRun.entrySet())
                 .forEach(run ->
                         guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
+    }
+
+    /** May be called from any thread. */
+    void hearSpeed(int node, int speed) {
+        speeds.hear(node, speed, loop.nanoTime());
     }
 
     Progress progress(long run) {
@@ -193,7 +199,7 @@ final class Coordinators {
      * Adds workers that have been forgotten, as far as a run is {@code lacking} nodes that it once had. Others may be rented in
      * their place, so a run that does not fit the rest waits for that, instead of failing.
      */
-    private static List<Member> withVacancies(List<Member> suspected, int lacking, Facts facts) {
+    private List<Member> withVacancies(List<Member> suspected, int lacking, Facts facts) {
         if (lacking <= suspected.size()) {
             return suspected;
         }
@@ -203,7 +209,7 @@ final class Coordinators {
                 .toList();
     }
 
-    private static List<Member> members(Facts facts, Predicate<NodeRecord> which) {
+    private List<Member> members(Facts facts, Predicate<NodeRecord> which) {
         return facts.ledger().roster().disks().stream()
                 .filter(which)
                 .map(node -> new Member(
@@ -212,7 +218,7 @@ final class Coordinators {
                         node.disk(),
                         node.who().cores(),
                         facts.voters().contains(node.address()),
-                        node.draining()))
+                        node.draining(), speeds.of(node.node(), loop.nanoTime())))
                 .toList();
     }
 

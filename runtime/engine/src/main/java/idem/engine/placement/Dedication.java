@@ -1,5 +1,7 @@
 package idem.engine.placement;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.partition.PlacementOrder;
@@ -18,6 +20,8 @@ import java.util.stream.IntStream;
 /**
  * Keeps a machine for each of a run's {@linkplain PlacementOrder#dedicated heaviest hubs}. It is given no other shards and borrows
  * no tasks, and the other nodes spare it their frames and checkpoints.
+ *
+ * <p>Hubs wait for all their senders, so the {@linkplain Speeds#stragglers slowest nodes} get no shards either, and only borrow tasks.
  *
  * <p>A hub that is lost goes to a warm node, like any shard, and that node is dedicated from then on. It keeps the shards that it
  * has, unless their loads make it worth moving them.
@@ -47,19 +51,32 @@ public final class Dedication {
         return covered.get(shard);
     }
 
-    /** Gives each hub the node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
+    /** Lists the nodes that are given no more shards. */
+    Set<Integer> closedNodes(int[] owners, List<Member> members) {
+        Set<Integer> closed = new HashSet<>(nodes(owners));
+        if (!closed.isEmpty()) {
+            closed.addAll(new Speeds(members).stragglers());
+        }
+        return closed;
+    }
+
+    /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
     Map<Integer, Integer> deal(List<Member> members, Function<List<Member>, Map<Integer, Integer>> deal) {
         Map<Integer, Integer> even = deal.apply(members);
         if (shards.length == 0) {
             return even;
         }
+        var speeds = new Speeds(members);
+        Set<Integer> fastest = speeds.fastest();
+        Set<Integer> stragglers = speeds.stragglers();
         List<Member> others = new ArrayList<>(members);
+        others.removeIf(member -> stragglers.contains(member.node()));
         Map<Integer, Integer> hubs = new HashMap<>();
         for (int shard : shards) {
             int near = requireNonNull(even.get(shard));
-            Member chosen = Collections.min(
-                    others,
-                    Comparator.comparing(Member::voter).thenComparingInt(member -> Math.abs(member.node() - near)));
+            Member chosen = Collections.min(others, Comparator.comparing(Member::voter)
+                    .thenComparing(member -> !fastest.contains(member.node()))
+                    .thenComparingInt(member -> Math.abs(member.node() - near)));
             others.remove(chosen);
             hubs.put(shard, chosen.node());
         }

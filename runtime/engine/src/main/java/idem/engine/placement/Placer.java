@@ -26,11 +26,12 @@ final class Placer {
     /** What counts against a node when a shard is housed. Each outweighs all the lesser ones together. */
     static final int TAKEN = 1;
 
-    static final int COLD = 2;
-    private static final int OVER_QUOTA = 4;
-    static final int UNPREPARED = 8;
-    private static final int NO_ROOM = 16;
-    static final int OWN_NODE = 32;
+    static final int NOT_FAST = 2;
+    static final int COLD = 4;
+    private static final int OVER_QUOTA = 8;
+    static final int UNPREPARED = 16;
+    private static final int NO_ROOM = 32;
+    static final int OWN_NODE = 64;
 
     /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
     private static final int MOST_SHARDS_WEIGHED = 100_000;

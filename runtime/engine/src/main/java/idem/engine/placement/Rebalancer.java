@@ -119,10 +119,7 @@ public final class Rebalancer {
 
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
     public Map<Integer, Integer> deal(List<Member> members) {
-        List<Member> willing = willing(members);
-        var dedication = new Dedication(line, willing.size());
-        PlacementOrder rest = dedication.withoutRoomIn(line);
-        return dedication.deal(willing, among -> deal(rest, among));
+return deal(line, willing(members));
     }
 
     private Map<Integer, Integer> deal(PlacementOrder order, List<Member> willing) {
@@ -134,13 +131,15 @@ public final class Rebalancer {
     }
 
     /**
-     * Places a new run. Only here do its colocated shards share a node, so that {@link #deal} can part them again.
+     * Places a new run. Only here do its colocated shards share a node, and are nodes left out, so that {@link #deal} has room to give.
      *
      * @param lot chooses among the largest nodes, so that different runs seldom take the same one
      */
     public Map<Integer, Integer> start(List<Member> members, int lot) {
-        Map<Integer, Integer> nodes = deal(members);
         List<Member> candidates = new ArrayList<>(willing(members));
+        var dedication = new Dedication(line, candidates.size());
+        PlacementOrder rest = dedication.withoutRoomIn(line);
+        Map<Integer, Integer> nodes = dedication.deal(candidates, among -> deal(rest, among));
         Collections.rotate(candidates, lot);
         Member largest = Collections.max(
                 candidates, Comparator.comparingInt(Member::cores).thenComparing(member -> !member.voter()));
@@ -251,6 +250,8 @@ public final class Rebalancer {
         int[] prepared = IntStream.range(0, owners.length)
                 .map(shard -> successors.getOrDefault(shard, NOWHERE))
                 .toArray();
+        var dedication = new Dedication(line, willing.size());
+        Set<Integer> fastest = new Speeds(willing).fastest();
         return Placer.house(forecast(owners, staying, willing), (shard, position) -> {
             int node = nodes[position];
             return node == prepared[shard]
@@ -258,6 +259,7 @@ public final class Rebalancer {
                     : Placer.UNPREPARED
                             + (node == owners[shard] ? Placer.OWN_NODE : 0)
                             + (taken.get(node) ? Placer.TAKEN : 0)
++ (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
                             + (warm.get(node) ? 0 : Placer.COLD);
         });
     }
@@ -296,7 +298,7 @@ public final class Rebalancer {
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
     private PlacementProblem forecast(int[] present, int[] owners, List<Member> members) {
         var dedication = new Dedication(line, members.size());
-        Set<Integer> dedicated = Set.copyOf(dedication.nodes(present));
+        Set<Integer> spared = outgrewNode ? Set.of() : dedication.closedNodes(present, members);
         Map<Integer, Integer> positions = new HashMap<>();
         members.forEach(member -> positions.put(member.node(), positions.size()));
         List<PlacementProblem.Shard> shards = new ArrayList<>();
@@ -321,7 +323,7 @@ public final class Rebalancer {
         }
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
-            boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
+            boolean closed = spared.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             nodes.add(new PlacementProblem.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
         }

@@ -9,5 +9,10 @@ package idem.engine.ports;
  * @param cores how many threads it has for running shards
  * @param voter whether it is in the control group, and so is better spared in a large cluster
  * @param draining whether its shards should move elsewhere
+ * @param speed how it did in a recent test that every node takes, or 0 if that is not known
  */
-public record Member(int node, int former, int disk, int cores, boolean voter, boolean draining) {}
+public record Member(int node, int former, int disk, int cores, boolean voter, boolean draining, int speed) {
+    public Member(int node, int former, int disk, int cores, boolean voter, boolean draining) {
+        this(node, former, disk, cores, voter, draining, 0);
+    }
+}

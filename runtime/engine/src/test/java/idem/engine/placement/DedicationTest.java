@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class DedicationTest {
     private static final int NODES = 96;
+    private static final int SLOW = 40;
 
     private final List<int[]> graph = Graphs.scatterAndMerge(600, 39_000, 100);
     private final Partition partition = Partition.of(graph, 6 * NODES, NODES);
@@ -26,12 +27,13 @@ class DedicationTest {
     }
 
     @Test
-    void theTotalAndTheLargestMergeStartAloneOnNodesThatDoNotVote() {
+    void theTotalAndTheLargestMergeStartAloneOnFastNodesThatDoNotVote() {
         int[] shardOf = partition.shardOf();
         assertThat(hubs).containsExactly(shardOf[graph.size() - 1], shardOf[graph.size() - 101]);
         for (int hub : hubs) {
             assertThat(shardsOn(owners[hub])).containsExactly(hub);
             assertThat(members.get(owners[hub]).voter()).isFalse();
+assertThat(members.get(owners[hub]).speed()).isEqualTo(200);
         }
     }
 
@@ -64,8 +66,23 @@ class DedicationTest {
     }
 
     @Test
+    void aSlowNodeGetsShardsOnlyWhenMemoryIsShort() {
+        var _ = apply(rebalancer.house(owners, members.subList(0, NODES - 10), Map.of()));
+        assertThat(shardsOn(SLOW)).isEmpty();
+
+        assertThat(rebalancer.deal(members)).containsValue(SLOW);
+    }
+
+    @Test
+    void aLostHubGoesToAFastNode() {
+        List<Member> left = members.stream().filter(member -> member.node() != owners[hubs[0]]).toList();
+
+        assertThat(members.get(rebalancer.house(owners, left, Map.of()).get(hubs[0])).speed()).isEqualTo(200);
+    }
+
+    @Test
     void aClusterThatHasShrunkUsesEveryNode() {
-        apply(rebalancer.deal(members.subList(0, 8)));
+        apply(rebalancer.start(members.subList(0, 8), 0));
 
         assertThat(IntStream.range(0, 8))
                 .allSatisfy(node -> assertThat(shardsOn(node)).hasSizeGreaterThan(1));
@@ -94,6 +111,6 @@ class DedicationTest {
     }
 
     private static Member member(int node, boolean draining) {
-        return new Member(node, node, node, 1, node < 5, draining);
+        return new Member(node, node, node, 1, node < 5, draining, node == SLOW ? 10 : node % 3 == 0 ? 200 : 100);
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import java.nio.ByteBuffer;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
@@ -87,6 +88,8 @@ public final class ClusterMember implements AutoCloseable {
         transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
+        transport.onMessage(Service.SPEED, (_, label, body) -> Optional.ofNullable(control.leadership())
+                .ifPresent(leadership -> leadership.hearSpeed(label.fromNode(), ByteBuffer.wrap(body).getInt())));
         transport.onOversized(Service.HOST, (label, why) -> hosts().ifPresent(now -> now.outOfMemory(label, why)));
         transport.onOversized(
                 Service.COORDINATOR,

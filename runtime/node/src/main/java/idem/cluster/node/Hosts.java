@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import idem.cluster.transport.Service;
+import java.nio.ByteBuffer;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -60,6 +62,14 @@ final class Hosts implements AutoCloseable {
 
     int node() {
         return node;
+    }
+
+    /** Tells the leader how fast this node is, as {@link idem.engine.ports.Member#speed} has it. */
+    void reportSpeed(int speed) {
+        Leader last = membership.lastLeader();
+        if (last != null) {
+            transport.send(last.address(), Service.SPEED, new Label(0, node, 0), ByteBuffer.allocate(Integer.BYTES).putInt(speed).array());
+        }
     }
 
     /** Starts and stops hosts to match the leader's view. */

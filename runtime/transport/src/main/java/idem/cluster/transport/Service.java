@@ -13,6 +13,8 @@ public enum Service {
     GOSSIP(Lane.BULK),
     /** What any node may ask the leader. */
     LOOKUPS(Lane.BULK),
+    /** A node tells the leader how fast it is, in one int. */
+    SPEED(Lane.BULK),
     COORDINATOR(Lane.BULK),
     HOST(Lane.BULK),
 
@@ -28,7 +30,7 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT;
+        return this == LOOKUPS || this == SPEED || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT;
     }
 
     Lane lane() {
