@@ -97,7 +97,11 @@ public final class Grid {
         return dedicated.contains(node);
     }
 
-    boolean burdensDedicated(Path path) {
+    boolean dedicatesAsDoes(Grid other) {
+        return dedicated.equals(other.dedicated);
+    }
+
+    private boolean burdensDedicated(Path path) {
         return path.hops() > 1 && isDedicated(path.firstHop());
     }
 
@@ -174,11 +178,16 @@ public final class Grid {
     int cost(Path path) {
         int[] stops = LongStream.of(path.stops()).mapToInt(this::placeOf).toArray();
         boolean keepsToGrid = IntStream.range(0, path.hops()).allMatch(i -> areNeighbours(stops[i], stops[i + 1]));
-        return keepsToGrid ? path.hops() : Envelope.MOST_STOPS + path.hops();
+        boolean joinsHubs = path.hops() == 1 && IntStream.of(stops).allMatch(place -> place >= 0 && isDedicated(places.get(place)));
+        return keepsToGrid || joinsHubs ? path.hops() : Envelope.MOST_STOPS + path.hops();
     }
 
     /** Returns the path to take while nothing is known against it. Half of all pairs take each corner. */
     Path usual(Address from, Address to) {
+        // The run waits for each of these frames, and hubs are few.
+        if (isDedicated(from) && isDedicated(to)) {
+            return Path.of(List.of(from, to));
+        }
         RandomGenerator ofPair = new SplittableRandom(from.key() + to.key());
         List<Path> shortest = shortest(from, to);
         List<Path> warm = shortest.stream().filter(this::isWarm).toList();

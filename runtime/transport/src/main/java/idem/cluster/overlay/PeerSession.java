@@ -192,13 +192,14 @@ final class PeerSession {
         if (latest.equals(grid)) {
             return;
         }
+        boolean hubsMoved = !latest.dedicatesAsDoes(grid);
         grid = latest;
         boolean wasUsual = path.equals(usual);
         boolean open = grid.isOpen(path);
         usual = grid.usual(self, peer);
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
-        } else if (!open || (wasUsual && grid.burdensDedicated(path) && !grid.burdensDedicated(usual))) {
+        } else if (!open || (wasUsual && hubsMoved && !path.equals(usual))) {
             change(usual);
         }
     }

@@ -81,6 +81,21 @@ class RoutingTest {
     }
 
     @Test
+    void twoDedicatedNodesConnectDirectlyUnlessTheirLinkIsCut() throws Exception {
+        try (Mesh mesh = new Mesh(9, true)) {
+            Address far = mesh.node(6).address();
+            mesh.all().forEach(place -> mesh.node(place).transport().dedicate(1, Set.of(mesh.node(3).address(), far)));
+            assertThat(mesh.node(3).transport().firstHop(far)).isEqualTo(far);
+            mesh.exchange(List.of(3, 6));
+
+            mesh.cut(3, List.of(6));
+            mesh.cut(6, List.of(3));
+            mesh.exchange(List.of(3, 6));
+            assertThat(mesh.node(3).transport().firstHop(far)).isNotEqualTo(far);
+        }
+    }
+
+    @Test
     void aCornerThatIsMerelyVerySlowIsLeftToo() throws Exception {
         try (Mesh mesh = new Mesh(9, true)) {
             mesh.setFaults(mesh.cornerOf(3, 6), Faults.NONE.withDelay(Duration.ofMinutes(1), Duration.ZERO));
