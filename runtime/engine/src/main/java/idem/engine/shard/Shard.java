@@ -102,6 +102,7 @@ public final class Shard {
     }
 
     public void receive(ValueBatch parcel, long arrivedNs) {
+        slices.hearOfValue();
         parts.tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
         parts.subscriptions.receive(
                 parcel, parcel.origin().isFencedOffBy(replays.owners()), parts.links.checkpointed(), parts.futures);
