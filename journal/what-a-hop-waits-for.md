@@ -36,3 +36,7 @@ and waited for the core for 9 to 30%; the host took another 2 to 17%. The tunnel
 ## Second series
 **Question.** Hops of 0.25 to 0.4 s remain, and the kernel blames the receiver's window: does a larger buffer end them? Are longer rests between checkpoints, or a shorter lookahead, still a gain under the standard faults?
 The first 50 periods take a third of the run: do less inlining, a longer warm-up or a gentler ramp shorten them?
+
+## Third series
+**Question.** The path mostly waits for a few slow machines, which also did worst in their warm-ups. Does placing by that score help? Do direct connections between the hubs, and ending a slice with the phase that a value has set off?
+And now that sampling is in vectors, does the placer still leave shards alone?

@@ -218,7 +218,8 @@ final class Coordinators {
                         node.disk(),
                         node.who().cores(),
                         facts.voters().contains(node.address()),
-                        node.draining(), speeds.of(node.node(), loop.nanoTime())))
+                        node.draining(),
+                        speeds.of(node.node(), loop.nanoTime())))
                 .toList();
     }
 

@@ -1,7 +1,5 @@
 package idem.engine.placement;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.partition.PlacementOrder;
@@ -12,8 +10,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -74,9 +74,11 @@ public final class Dedication {
         Map<Integer, Integer> hubs = new HashMap<>();
         for (int shard : shards) {
             int near = requireNonNull(even.get(shard));
-            Member chosen = Collections.min(others, Comparator.comparing(Member::voter)
-                    .thenComparing(member -> !fastest.contains(member.node()))
-                    .thenComparingInt(member -> Math.abs(member.node() - near)));
+            Member chosen = Collections.min(
+                    others,
+                    Comparator.comparing(Member::voter)
+                            .thenComparing(member -> !fastest.contains(member.node()))
+                            .thenComparingInt(member -> Math.abs(member.node() - near)));
             others.remove(chosen);
             hubs.put(shard, chosen.node());
         }

@@ -119,7 +119,7 @@ public final class Rebalancer {
 
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
     public Map<Integer, Integer> deal(List<Member> members) {
-return deal(line, willing(members));
+        return deal(line, willing(members));
     }
 
     private Map<Integer, Integer> deal(PlacementOrder order, List<Member> willing) {
@@ -259,7 +259,7 @@ return deal(line, willing(members));
                     : Placer.UNPREPARED
                             + (node == owners[shard] ? Placer.OWN_NODE : 0)
                             + (taken.get(node) ? Placer.TAKEN : 0)
-+ (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
+                            + (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
                             + (warm.get(node) ? 0 : Placer.COLD);
         });
     }

@@ -30,13 +30,18 @@ final class Speeds {
     Set<Integer> stragglers() {
         Stream<Member> slow = slowestFirst.stream()
                 .limit(members.size() / NODES_PER_STRAGGLER)
-                .filter(member -> 2 * member.speed() < slowestFirst.get(slowestFirst.size() / 2).speed());
-        Stream<Member> voters = members.stream().filter(member -> member.voter() && members.size() >= VOTERS_STRAGGLE_FROM);
+                .filter(member -> 2 * member.speed()
+                        < slowestFirst.get(slowestFirst.size() / 2).speed());
+        Stream<Member> voters =
+                members.stream().filter(member -> member.voter() && members.size() >= VOTERS_STRAGGLE_FROM);
         return Stream.concat(slow, voters).map(Member::node).collect(Collectors.toSet());
     }
 
     /** Lists the fastest quarter. */
     Set<Integer> fastest() {
-        return slowestFirst.reversed().stream().limit(slowestFirst.size() / 4).map(Member::node).collect(Collectors.toSet());
+        return slowestFirst.reversed().stream()
+                .limit(slowestFirst.size() / 4)
+                .map(Member::node)
+                .collect(Collectors.toSet());
     }
 }

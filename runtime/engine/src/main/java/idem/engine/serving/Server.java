@@ -157,7 +157,7 @@ public final class Server {
         long firstStep = steps;
         while ((object.state != null || object.spool != null) && (object.heldBy == null || mayGoOn(object))) {
             if (channelTable.takePhaseEnd() && steps - firstStep > 1) {
-firstOfNextPhase = firstOfNextPhase == null ? object : firstOfNextPhase;
+                firstOfNextPhase = firstOfNextPhase == null ? object : firstOfNextPhase;
                 population.wake(object);
                 return;
             }

@@ -101,7 +101,7 @@ final class Slices {
             beginSlice(work);
             long stepsBefore = server.steps();
             server.runSlice(parts.world.tuning().pollQuantum(), valueCame && parts.links.sendsFewBatches());
-valueCame = false;
+            valueCame = false;
             boolean onlyComputed =
                     server.steps() == stepsBefore + 1 && parts.hasAwakeObjects() && parts.dispatch.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;

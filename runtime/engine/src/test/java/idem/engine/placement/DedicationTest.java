@@ -33,7 +33,7 @@ class DedicationTest {
         for (int hub : hubs) {
             assertThat(shardsOn(owners[hub])).containsExactly(hub);
             assertThat(members.get(owners[hub]).voter()).isFalse();
-assertThat(members.get(owners[hub]).speed()).isEqualTo(200);
+            assertThat(members.get(owners[hub]).speed()).isEqualTo(200);
         }
     }
 
@@ -75,9 +75,13 @@ assertThat(members.get(owners[hub]).speed()).isEqualTo(200);
 
     @Test
     void aLostHubGoesToAFastNode() {
-        List<Member> left = members.stream().filter(member -> member.node() != owners[hubs[0]]).toList();
+        List<Member> left = members.stream()
+                .filter(member -> member.node() != owners[hubs[0]])
+                .toList();
 
-        assertThat(members.get(rebalancer.house(owners, left, Map.of()).get(hubs[0])).speed()).isEqualTo(200);
+        assertThat(members.get(rebalancer.house(owners, left, Map.of()).get(hubs[0]))
+                        .speed())
+                .isEqualTo(200);
     }
 
     @Test

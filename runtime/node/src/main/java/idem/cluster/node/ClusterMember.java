@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import java.nio.ByteBuffer;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
@@ -28,6 +27,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -88,8 +88,11 @@ public final class ClusterMember implements AutoCloseable {
         transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
-        transport.onMessage(Service.SPEED, (_, label, body) -> Optional.ofNullable(control.leadership())
-                .ifPresent(leadership -> leadership.hearSpeed(label.fromNode(), ByteBuffer.wrap(body).getInt())));
+        transport.onMessage(
+                Service.SPEED,
+                (_, label, body) -> Optional.ofNullable(control.leadership())
+                        .ifPresent(leadership -> leadership.hearSpeed(
+                                label.fromNode(), ByteBuffer.wrap(body).getInt())));
         transport.onOversized(Service.HOST, (label, why) -> hosts().ifPresent(now -> now.outOfMemory(label, why)));
         transport.onOversized(
                 Service.COORDINATOR,

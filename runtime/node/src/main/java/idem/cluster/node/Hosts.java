@@ -1,7 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.transport.Service;
-import java.nio.ByteBuffer;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -12,10 +10,12 @@ import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.RunTag;
+import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -68,7 +68,11 @@ final class Hosts implements AutoCloseable {
     void reportSpeed(int speed) {
         Leader last = membership.lastLeader();
         if (last != null) {
-            transport.send(last.address(), Service.SPEED, new Label(0, node, 0), ByteBuffer.allocate(Integer.BYTES).putInt(speed).array());
+            transport.send(
+                    last.address(),
+                    Service.SPEED,
+                    new Label(0, node, 0),
+                    ByteBuffer.allocate(Integer.BYTES).putInt(speed).array());
         }
     }
 

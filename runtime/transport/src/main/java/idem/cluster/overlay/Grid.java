@@ -178,7 +178,8 @@ public final class Grid {
     int cost(Path path) {
         int[] stops = LongStream.of(path.stops()).mapToInt(this::placeOf).toArray();
         boolean keepsToGrid = IntStream.range(0, path.hops()).allMatch(i -> areNeighbours(stops[i], stops[i + 1]));
-        boolean joinsHubs = path.hops() == 1 && IntStream.of(stops).allMatch(place -> place >= 0 && isDedicated(places.get(place)));
+        boolean joinsHubs =
+                path.hops() == 1 && IntStream.of(stops).allMatch(place -> place >= 0 && isDedicated(places.get(place)));
         return keepsToGrid || joinsHubs ? path.hops() : Envelope.MOST_STOPS + path.hops();
     }
 

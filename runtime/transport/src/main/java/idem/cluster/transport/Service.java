@@ -30,7 +30,12 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS || this == SPEED || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT;
+        return this == LOOKUPS
+                || this == SPEED
+                || this == COORDINATOR
+                || this == HOST
+                || this == BLOBS
+                || this == INPUT;
     }
 
     Lane lane() {

@@ -84,7 +84,10 @@ class RoutingTest {
     void twoDedicatedNodesConnectDirectlyUnlessTheirLinkIsCut() throws Exception {
         try (Mesh mesh = new Mesh(9, true)) {
             Address far = mesh.node(6).address();
-            mesh.all().forEach(place -> mesh.node(place).transport().dedicate(1, Set.of(mesh.node(3).address(), far)));
+            mesh.all()
+                    .forEach(place -> mesh.node(place)
+                            .transport()
+                            .dedicate(1, Set.of(mesh.node(3).address(), far)));
             assertThat(mesh.node(3).transport().firstHop(far)).isEqualTo(far);
             mesh.exchange(List.of(3, 6));
 
