@@ -87,6 +87,8 @@ The price is that of a longer epoch: about 1 s more to replay upstream on `night
 - **The end** needs epochs in which nobody is busy, so its checkpoints leave nothing out.
 
 ## Cadence
+This was not built. A run with dedicated hubs [rests for 6 s instead](what-a-hop-waits-for.md#second-series).
+
 Let `c` be the time that an epoch costs the run, `r` the seconds of replay for each second since a checkpoint, and `M` the mean time between this run's losses, which starts at 60 s. Hosts already report the first two. The interval is
 `sqrt(2cM / r)`. It is shortened to keep a replay under 1.7 s, unless checkpoints would then take over a tenth of the run, and memory may call sooner. A replay is counted from the *sender's* checkpoint, and with the
 time to fetch the logs. This replaces `CheckpointScheduler`'s rests. For `night` it gives 3 to 4 s, and for `million` what memory allows (guessed). Judge it only under faults.

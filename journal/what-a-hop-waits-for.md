@@ -37,6 +37,28 @@ and waited for the core for 9 to 30%; the host took another 2 to 17%. The tunnel
 **Question.** Hops of 0.25 to 0.4 s remain, and the kernel blames the receiver's window: does a larger buffer end them? Are longer rests between checkpoints, or a shorter lookahead, still a gain under the standard faults?
 The first 50 periods take a third of the run: do less inlining, a longer warm-up or a gentler ramp shorten them?
 
+At `361debee`, with `--lanes`, dedicated machines, longer turns, streamed events, and no shards on the voters. All rows but the first have the larger buffer.
+
+| | faults | the run | first result | longest wait | hops of over 0.2 s |
+| --- | --- | --- | --- | --- | --- |
+| as it was | | 37.5 | 8.7 | 1.4 | 0 |
+| receive buffers of 2 MiB (`c4f3113c`) | | 39.8 | 8.0 | 0.9 | 4 |
+| the same | standard | 44.8 | 6.8 | 3.9 | 5 |
+| **rests of 6 s between checkpoints** | standard | 39.8 | 7.8 | 2.4 | 4 |
+| those, and a lookahead of 32 periods, not 100 | standard | 40.7 | 6.7 | 2.1 | 4 |
+| `MaxInlineLevel=5` | | 33.4 | 5.9 | 0.6 | 3 |
+| a warm-up of 50 s, not 20 | | 32.7 | 6.1 | 0.8 | 1 |
+| corners gather a round's frames for a hub | | 34.0 | 5.7 | 1.1 | 3 |
+| Reno | | 35.6 | 6.8 | 2.0 | 0 |
+| the lookahead grows by 2 periods for each result, not 4 | | 36.6 | 6.6 | 0.9 | 3 |
+
+The last five are all faster than the second row, whatever was changed, so most of that is the machines' doing, and none of them shows a gain.
+
+- **The long hops are not the window's fault,** and we don't know their cause. No TCP timeout was counted. They are about 1 s of a run.
+- **Gathering** (`FanIn`) added 1.7 s of `forwarding` to the path, and took nothing visible from `network`. Here a corner has about three senders for the group. On 600 it has eight, and by the fit of a packet's cost the
+  group's 400 packets a period would take its core 50 ms, which is a whole period. So it stays for corners with six senders or more. **That gain is computed, and has not been measured.**
+- We did not build the formula for the cadence that [we had designed](staggered-checkpoints.md#cadence). It needs the time that an epoch costs the run, about 0.6 s here, and no host sees that.
+
 ## Third series
 **Question.** The path mostly waits for a few slow machines, which also did worst in their warm-ups. Does placing by that score help? Do direct connections between the hubs, and ending a slice with the phase that a value has set off?
 And now that sampling is in vectors, does the placer still leave shards alone?

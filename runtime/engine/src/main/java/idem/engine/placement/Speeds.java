@@ -14,6 +14,9 @@ final class Speeds {
 
     private static final int NODES_PER_STRAGGLER = 10;
 
+    /** A larger node has so many shards that the placer can give it just its share. */
+    private static final int MOST_CORES_OF_STRAGGLER = 2;
+
     private final List<Member> members;
     private final List<Member> slowestFirst;
 
@@ -34,7 +37,7 @@ final class Speeds {
                         < slowestFirst.get(slowestFirst.size() / 2).speed());
         Stream<Member> voters =
                 members.stream().filter(member -> member.voter() && members.size() >= VOTERS_STRAGGLE_FROM);
-        return Stream.concat(slow, voters).map(Member::node).collect(Collectors.toSet());
+        return Stream.concat(slow, voters).filter(member -> member.cores() <= MOST_CORES_OF_STRAGGLER).map(Member::node).collect(Collectors.toSet());
     }
 
     /** Lists the fastest quarter. */

@@ -59,6 +59,22 @@ class LinksTest {
         assertAsks(1);
     }
 
+    @Test
+    void aTurnThatSentManyBatchesEarnsLongerOnesUntilOneSendsFew() {
+        for (int batch = 0; batch < 320; batch++) {
+            sender.send(RECEIVER, new Batch(new byte[4], List.of()));
+        }
+        sender.endTurn();
+        sender.endTurn();
+        assertThat(sender.slicesPerTurn()).isEqualTo(10);
+        assertThat(sender.sendsFewBatches()).isFalse();
+
+        send(100);
+        sender.endTurn();
+        assertThat(sender.slicesPerTurn()).isOne();
+        assertThat(sender.sendsFewBatches()).isTrue();
+    }
+
     private void assertAsks(int epoch) {
         assertThat(checkpoint(epoch))
                 .extracting(packet -> PacketKind.of(packet.bytes()))

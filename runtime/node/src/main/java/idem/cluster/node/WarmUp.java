@@ -70,7 +70,7 @@ final class WarmUp implements AutoCloseable {
             }
             // A few hundred MiB of garbage have grown old, and now is the time at which a pause holds nobody up.
             System.gc();
-            int roundsPerMinute = (int) Math.ceilDiv(60_000L * results, length.toMillis());
+            int roundsPerMinute = (int) Math.ceilDiv(60_000L * results, Math.max(1, length.toMillis()));
             member.hosts().ifPresent(hosted -> hosted.reportSpeed(roundsPerMinute));
             done.complete(results);
         } catch (InterruptedException | CancellationException _) {

@@ -14,8 +14,8 @@ import java.util.Set;
 final class FanIn {
     static final Linger HOLD = Linger.upTo(34_000_000);
 
-    /** Fewer have little to save, and seldom take turns regularly. */
-    private static final int LEAST_SENDERS = 3;
+    /** Fewer save less than the holding costs. */
+    private static final int LEAST_SENDERS = 6;
 
     /** A hub whose rounds take longer has time for every packet. */
     private static final long LONGEST_ROUND_NS = 400_000_000;

@@ -12,19 +12,19 @@ class FanInTest {
 
     @Test
     void onlyTheLastOfEachRoundLeavesAtOnceInWhateverOrderTheyCome() {
-        assertThat(play("abcd" + "cabd" + "dbca")).isEqualTo("ABCD" + "cabD" + "dbcA");
+        assertThat(play("abcdef" + "cefabd" + "dbfcea")).isEqualTo("ABCDEF" + "cefabD" + "dbfceA");
     }
 
     @Test
-    void twoSendersAreNeverHeld() {
-        assertThat(play("ababab")).isEqualTo("ABABAB");
+    void aFewSendersAreNeverHeld() {
+        assertThat(play("abcabcabc")).isEqualTo("ABCABCABC");
     }
 
     @Test
     void aSenderThatHasStoppedIsSoonForgotten() {
-        assertThat(play("abcd" + "abcd" + "abc")).endsWith("abc");
+        assertThat(play("abcdefg" + "abcdefg" + "abcdef")).endsWith("abcdef");
         nowNs += 400 * MS;
-        assertThat(play("abc" + "abc")).isEqualTo("ABC" + "abC");
+        assertThat(play("abcdef" + "abcdef")).isEqualTo("ABCDEF" + "abcdeF");
     }
 
     /** Returns the senders, in upper case where a frame left at once. */
