@@ -216,7 +216,9 @@ final class Registrar {
             String standing = node.standing().name().toLowerCase(Locale.ROOT);
             LOG.info("{} is {}{}", node, standing, node.draining() ? ", and draining" : "");
             arrivals = true;
-            changes |= node.disk() < issued.changed().size() || !plans.isEmpty();
+            changes |= (!issued.changed().isEmpty()
+                            && node.disk() <= issued.changed().getLast().disk())
+                    || !plans.isEmpty();
         }
         changes |= !plans.equals(issued.plans());
         reviewedVersion = ledger.version();
@@ -233,6 +235,7 @@ final class Registrar {
                 stamp,
                 0,
                 ledger.roster().disks(),
+                ledger.roster().erasedAt(),
                 seats.addresses(),
                 plans,
                 identities,
