@@ -37,7 +37,10 @@ final class Speeds {
                         < slowestFirst.get(slowestFirst.size() / 2).speed());
         Stream<Member> voters =
                 members.stream().filter(member -> member.voter() && members.size() >= VOTERS_STRAGGLE_FROM);
-        return Stream.concat(slow, voters).filter(member -> member.cores() <= MOST_CORES_OF_STRAGGLER).map(Member::node).collect(Collectors.toSet());
+        return Stream.concat(slow, voters)
+                .filter(member -> member.cores() <= MOST_CORES_OF_STRAGGLER)
+                .map(Member::node)
+                .collect(Collectors.toSet());
     }
 
     /** Lists the fastest quarter. */
