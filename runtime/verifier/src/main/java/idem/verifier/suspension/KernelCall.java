@@ -1,5 +1,6 @@
 package idem.verifier.suspension;
 
+
 import idem.verifier.runtime.kernel.Kernel;
 import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.vectorizer.driver.KernelWriter;
@@ -13,6 +14,7 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -41,10 +43,10 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
             false);
 
     /**
-     * @param isAskedOnce whether the loop passes this code only as it is entered and after its rare polls
+     * @param counter if the loop has one, it passes this code only as it is entered and after its rare polls
      * @param poll where to go if the kernel has more to do, and from where the loop comes back here
      */
-    InsnList write(SiteWriter.Slots slots, boolean isAskedOnce, LabelNode poll) {
+    InsnList write(SiteWriter.Slots slots, Loops.@Nullable Counter counter, LabelNode poll) {
         int kernel = slots.spare();
         int taken = kernel + 1;
         var done = new LabelNode();
@@ -53,7 +55,7 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
         if (!range.isEmpty()) {
             // A short loop pays only for this test.
             pushIterationsLeft(method);
-            code.iconst(plan.fewestIterations());
+            code.iconst(plan.fewestIterations() * (counter == null ? 1 : counter.step()));
             method.instructions.add(new JumpInsnNode(Opcodes.IF_ICMPLT, done));
         }
         code.visitInvokeDynamicInsn(
@@ -61,10 +63,10 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
         code.dup();
         code.visitVarInsn(Opcodes.ASTORE, kernel);
         loadWorkspace(code, slots);
-        if (isAskedOnce && !range.isEmpty()) {
+        if (counter != null && !range.isEmpty()) {
             pushIterationsLeft(method);
         } else {
-            code.iconst(isAskedOnce ? Layout.BLOCK : 1);
+            code.iconst(counter != null ? Layout.BLOCK : 1);
         }
         code.invokevirtual(KERNEL, "offer", "(" + WORKSPACE + "I)Z", false);
         method.instructions.add(new JumpInsnNode(Opcodes.IFEQ, done));

@@ -64,7 +64,7 @@ final class SiteWriter {
         }
         before.add(resume);
         if (site.kernel() != null && site.counter() == null) {
-            before.add(site.kernel().write(slots, false, poll));
+            before.add(site.kernel().write(slots, null, poll));
         }
         if (site.kind() == Site.Kind.LEAF) {
             keepOperand(before);
@@ -134,7 +134,7 @@ final class SiteWriter {
             return usual;
         }
         var scalar = new LabelNode();
-        InsnList call = site.kernel().write(slots, true, poll);
+        InsnList call = site.kernel().write(slots, site.counter(), poll);
         call.add(scalar);
         method.instructions.insertBefore(Instructions.executable(back.label), call);
         return scalar;

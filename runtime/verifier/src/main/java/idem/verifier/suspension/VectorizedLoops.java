@@ -5,6 +5,7 @@ import idem.verifier.vectorizer.LoopVerdict;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.vectorizer.LoopVerdict.Vectorized;
 import idem.verifier.vectorizer.trace.Methods;
+import idem.verifier.vectorizer.plan.LoopPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,6 +33,9 @@ final class VectorizedLoops {
 
     private static final int MOST_LOOPS = 24;
     private static final int MOST_VARIABLES = 100;
+
+    /** A loop with no known range offers in every iteration, and is usually a search that ends after a few. */
+    private static final int LEAST_COST_OF_UNCOUNTED = 25;
 
     private static final Map<Object, Type> PRIMITIVES = Map.of(
             Opcodes.INTEGER,
@@ -78,10 +82,14 @@ final class VectorizedLoops {
         Function<LabelNode, LoopVerdict> judge = judgeFor(named, byHead.size());
         for (JumpInsnNode back : byHead.values()) {
             AbstractInsnNode head = Instructions.executable(back.label);
+            List<AbstractInsnNode> range = loops.rangeOf(back);
             LoopVerdict verdict = judge.apply(back.label);
+            if (verdict instanceof Vectorized(LoopPlan plan) && polls.contains(head) && range.isEmpty() && plan.cost() < LEAST_COST_OF_UNCOUNTED) {
+                verdict = new Scalar("its iterations are short, and it is not of the form for (int i = a; i < b; i++)");
+            }
             report.add(new LoopReport(named.toString(), named.location(head), verdict));
             if (verdict instanceof Vectorized vectorized) {
-                byPoll.put(polls.contains(head) ? head : back, new KernelCall(vectorized.plan(), loops.rangeOf(back)));
+                byPoll.put(polls.contains(head) ? head : back, new KernelCall(vectorized.plan(), range));
             }
         }
     }

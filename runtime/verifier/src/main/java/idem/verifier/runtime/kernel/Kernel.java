@@ -50,10 +50,10 @@ public final class Kernel {
     private final String body;
     private final int cost;
     private final Class<?> host;
-    private final AtomicBoolean isRequested = new AtomicBoolean();
-    private volatile @Nullable Ready ready;
 
-    /** Threads may lose each other's changes to these two, which can only cost time. */
+    // A loop may offer in every iteration, so nothing here is volatile. A late or lost change can only cost time.
+    private @Nullable Ready ready;
+    private boolean isRequested;
     private long work;
 
     /** By how many iterations recent calls have been longer than they had to be. */
@@ -86,7 +86,7 @@ public final class Kernel {
     public boolean offer(@Nullable Workspace workspace, int iterations) {
         if (workspace == null) {
             return false;
-        } else if (!isRequested.get()) {
+        } else if (!isRequested) {
             addWork(iterations);
         }
         Ready compiled = ready;
@@ -118,9 +118,17 @@ public final class Kernel {
 
     private void addWork(int iterations) {
         work += (long) iterations * cost;
-        if ((!EAGER && work < WORK_BEFORE_COMPILING) || isRequested.getAndSet(true)) {
+        if (EAGER || work >= WORK_BEFORE_COMPILING) {
+            request();
+        }
+    }
+
+    private synchronized void request() {
+        if (isRequested) {
             return;
-        } else if (EAGER) {
+        }
+        isRequested = true;
+        if (EAGER) {
             compileOrFail();
             return;
         }

@@ -6,6 +6,7 @@ import static org.objectweb.asm.Type.getMethodDescriptor;
 import static org.objectweb.asm.Type.getType;
 
 import idem.verifier.runtime.kernel.Workspace;
+import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
@@ -18,6 +19,7 @@ import idem.verifier.vectorizer.x86.Width;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
@@ -36,8 +38,8 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * The number is negated if the kernel has returned only so that the loop can poll.
  */
 public final class KernelWriter {
-    /** In the units of {@link LoopPlan#cost}, this is a few milliseconds of the scalar loop. */
-    private static final double WORK_BETWEEN_POLLS = 1 << 24;
+    /** In the units of {@link LoopPlan#cost}, this is up to a millisecond of the scalar loop. */
+    private static final double WORK_BETWEEN_POLLS = 1 << 23;
 
     private static final int FIRST_SPECULATIVE_BLOCK = 32;
 
@@ -165,10 +167,12 @@ public final class KernelWriter {
 
     /** Blocks that may be wasted grow with the iterations that have not been. */
     private void planBlock() {
+        boolean hasColumns = plan.stages().size() > 1 || !plan.stages().getFirst().outputs().isEmpty();
+        int longest = hasColumns ? Layout.BLOCK : mostIterations();
         code.loadLocal(taken);
-        code.push(plan.isSpeculative() ? FIRST_SPECULATIVE_BLOCK : Layout.BLOCK);
+        code.push(plan.isSpeculative() ? FIRST_SPECULATIVE_BLOCK : longest);
         owner.invokeStatic(Math.class, "max", "(II)I");
-        code.push(Layout.BLOCK);
+        code.push(longest);
         owner.invokeStatic(Math.class, "min", "(II)I");
         code.loadLocal(allowed);
         code.loadLocal(taken);
@@ -215,7 +219,7 @@ public final class KernelWriter {
     /** Moves each variable past the iterations that every stage has run. */
     private void commit() {
         for (Stage stage : plan.stages().subList(0, plan.stages().size() - 1)) {
-            for (Node recurrence : ScalarStage.recurrencesOf(stage)) {
+            for (Node recurrence : stage.where(Node::isRecurrence)) {
                 values.readWord(
                         () -> {
                             code.loadLocal(count);
@@ -225,13 +229,30 @@ public final class KernelWriter {
                         recurrence);
             }
         }
-        body.where(node -> node.isCarried() && node.stride() != null)
-                .forEach(induction -> ScalarStage.advanceInduction(values, induction, this::loadCount));
+        body.where(Node::isInduction).forEach(this::advance);
         body.where(node -> node.is(Operation.SUM)).forEach(this::addColumn);
         code.loadLocal(taken);
         code.loadLocal(count);
         code.visitInsn(Opcodes.IADD);
         code.storeLocal(taken);
+    }
+
+    private void advance(Node variable) {
+        Induction induction = Objects.requireNonNull(Induction.of(variable));
+        values.load(variable);
+        if (variable.stride() != null) {
+            values.load(induction.addend());
+            loadCount();
+            code.visitInsn(Opcodes.LMUL);
+            code.visitInsn(Opcodes.LADD);
+        } else {
+            code.push(induction.factor());
+            values.load(induction.addend());
+            code.push(induction.mask());
+            code.loadLocal(count);
+            owner.invokeStatic(Induction.class, "advance", "(JJJJI)J");
+        }
+        values.storeInduction(variable);
     }
 
     private void addColumn(Node sum) {

@@ -10,6 +10,7 @@ import static org.objectweb.asm.Type.getType;
 
 import idem.verifier.runtime.StaticField;
 import idem.verifier.vectorizer.ir.FieldName;
+import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
@@ -83,6 +84,15 @@ final class ScalarCode {
     void shadow(Node node) {
         locals.remove(node);
         store(node);
+    }
+
+    /** Pops an induction variable's new value, which has yet to be cast to its type. */
+    void storeInduction(Node variable) {
+        if (Objects.requireNonNull(Induction.of(variable)).isInt()) {
+            code.visitInsn(Opcodes.L2I);
+            widen(INT_TYPE);
+        }
+        store(variable);
     }
 
     void loadWords() {

@@ -3,6 +3,7 @@ package idem.verifier.vectorizer.driver;
 import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.LONG_TYPE;
 
+import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Layout;
@@ -35,18 +36,13 @@ final class ScalarStage {
         done = code.newLabel();
     }
 
-    /** {@return the variables that the stage passes from one iteration to the next, other than induction variables} */
-    static List<Node> recurrencesOf(Stage stage) {
-        return stage.where(node -> node.isCarried() && node.stride() == null);
-    }
-
     /**
      * @param count the local variable that holds the block's length, which a stop reduces
      * @param isLast if not, each recurrence keeps all its values in its column, since a later stage may cut the block short
      */
     void write(int count, boolean isLast) {
-        List<Node> inductions = stage.where(node -> node.isCarried() && node.stride() != null);
-        List<Node> kept = isLast ? List.of() : recurrencesOf(stage);
+        List<Node> inductions = stage.where(Node::isInduction);
+        List<Node> kept = isLast ? List.of() : stage.where(Node::isRecurrence);
         for (Node induction : inductions) {
             values.load(induction);
             values.shadow(induction);
@@ -65,8 +61,8 @@ final class ScalarStage {
         stage.where(node -> stage.outputs().contains(node) || kept.contains(node))
                 .forEach(this::writeColumn);
         stage.where(Node::isStore).forEach(this::store);
-        advance(recurrencesOf(stage));
-        inductions.forEach(induction -> advanceInduction(values, induction, () -> code.push(1L)));
+        advance(stage.where(Node::isRecurrence));
+        inductions.forEach(this::step);
         code.iinc(iteration, 1);
         code.goTo(head);
 
@@ -76,18 +72,16 @@ final class ScalarStage {
         code.storeLocal(count);
     }
 
-    /** Moves an induction variable on by the long that the given code pushes. */
-    static void advanceInduction(ScalarCode values, Node induction, Runnable iterations) {
-        values.load(induction);
-        values.load(Objects.requireNonNull(induction.stride()));
-        iterations.run();
-        values.code.visitInsn(Opcodes.LMUL);
-        values.code.visitInsn(Opcodes.LADD);
-        if (induction.next().is(Operation.LONG_TO_INT)) {
-            values.code.visitInsn(Opcodes.L2I);
-            values.widen(INT_TYPE);
-        }
-        values.store(induction);
+    private void step(Node variable) {
+        Induction induction = Objects.requireNonNull(Induction.of(variable));
+        values.load(variable);
+        code.push(induction.factor());
+        code.visitInsn(Opcodes.LMUL);
+        values.load(induction.addend());
+        code.visitInsn(Opcodes.LADD);
+        code.push(induction.mask());
+        code.visitInsn(Opcodes.LAND);
+        values.storeInduction(variable);
     }
 
     private void compute(Node node) {

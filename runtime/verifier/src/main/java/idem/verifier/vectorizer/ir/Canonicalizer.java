@@ -58,7 +58,10 @@ public final class Canonicalizer {
             copyOf(open).close(copyOf(open.operands().getLast()));
         }
         traced.where(node -> node.isCarried() || node.isStore()).forEach(root -> roots.add(copyOf(root)));
-        traced.where(Node::isCarried).forEach(variable -> findSum(copyOf(variable)));
+        for (Node variable : traced.where(Node::isCarried).stream().map(this::copyOf).toList()) {
+            Congruences.stepOf(variable, LoopBody.of(roots), graph).ifPresent(variable::replaceNext);
+            findSum(variable);
+        }
         return LoopBody.of(roots);
     }
 
@@ -142,7 +145,7 @@ public final class Canonicalizer {
     }
 
     private void findSum(Node variable) {
-        if (variable.stride() != null) {
+        if (variable.isInduction()) {
             return;
         }
         termOf(variable.next(), variable, new HashMap<>()).ifPresent(term -> {

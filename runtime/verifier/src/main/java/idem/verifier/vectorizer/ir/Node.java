@@ -119,6 +119,15 @@ public final class Node implements Comparable<Node> {
         return is(PHI) && depth == 1;
     }
 
+    public boolean isInduction() {
+        return Induction.of(this) != null;
+    }
+
+    /** {@return whether this is a carried variable for which each iteration must wait for the one before} */
+    public boolean isRecurrence() {
+        return isCarried() && !isInduction();
+    }
+
     /** {@return the loop of which this is a result} */
     public Node loop() {
         return operand(0).operand(0);
@@ -166,6 +175,11 @@ public final class Node implements Comparable<Node> {
     /** Gives a phi or a loop its last operand. */
     public void close(Node last) {
         operands.add(last);
+    }
+
+    /** Gives a phi another form of its next value. */
+    public void replaceNext(Node next) {
+        operands.set(2, next);
     }
 
     /** Closes a loop that has turned out to be a {@link Operation#REPEAT}. */

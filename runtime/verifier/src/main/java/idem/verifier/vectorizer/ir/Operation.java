@@ -43,6 +43,8 @@ public enum Operation {
     PHI,
     /** (phi) Its value once its loop has ended. */
     RESULT,
+    /** (phi, factor, addend, mask) Describes an {@link Induction}'s step, and is never computed. */
+    CONGRUENCE,
 
     ADD,
     SUBTRACT,

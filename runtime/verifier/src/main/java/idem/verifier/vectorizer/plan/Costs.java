@@ -9,16 +9,17 @@ import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import java.util.Collection;
 
-/** Estimates the time that one iteration spends on nodes, in simple scalar instructions, of which a core does about ten in a nanosecond. */
+/** Estimates the time that one iteration spends on nodes, in simple scalar instructions, of which a core does 10 to 25 in a nanosecond. */
 record Costs(int lanes) {
     /** Of writing a value in one stage, or reading it in another. */
-    private static final double COLUMN = 1.5;
+    private static final double COLUMN = 2;
 
     /** Of entering a kernel, and of each call of native code. */
-    static final double CALL = 150;
+    static final double CALL = 400;
 
-    private static final double VECTOR_INSTRUCTION = 1.8;
-    private static final double GATHERED_LANE = 7;
+    private static final double VECTOR_INSTRUCTION = 2.3;
+    private static final double SUMMED_TERM = 6;
+    private static final double GATHERED_LANE = 5;
 
     double scalar(Collection<Node> nodes) {
         return nodes.stream()
@@ -39,9 +40,11 @@ record Costs(int lanes) {
     private static double scalar(Node node) {
         return switch (node.operation()) {
             case ITERATION, PHI, RESULT, NOT, STOP, LONG_TO_INT, DOUBLE_TO_FLOAT -> 0;
-            case LOAD, LOAD_NEXT, STORE, STORE_NEXT, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
-            // A selection stands for a branch, which may be mispredicted.
-            case SELECT, MIN, MAX, SUM, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
+            case ADD, SUBTRACT, MULTIPLY -> node.kind() == Kind.DOUBLE ? 2 : 1;
+ case STORE, STORE_NEXT, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
+            // A selection stands for a branch, which C2 keeps as one and which may be mispredicted.
+            case SELECT -> 12;
+case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
             case DIVIDE_INTS -> node.operand(1).is(CONSTANT) ? 4 : 12;
             case DIVIDE, REMAINDER -> 12;
             case SQRT -> 24;
@@ -52,16 +55,19 @@ record Costs(int lanes) {
     private double vector(Node node) {
         if (node.is(LOAD) && !Stage.isUniform(node)) {
             return GATHERED_LANE;
+        } else if (node.is(SUM)) {
+            return SUMMED_TERM;
         }
         boolean isEmulated = lanes < LoopPlan.MOST_LANES;
         double instructions = switch (node.operation()) {
             case ITERATION, RESULT, FROM_BITS, TO_BITS -> 0;
-            case MULTIPLY -> isEmulated && node.kind() == Kind.LONG ? 8 : 1;
+            case LOAD_NEXT, PHI -> 0.5;
+case MULTIPLY -> isEmulated && node.kind() == Kind.LONG ? 8 : 1;
             case LONG_TO_DOUBLE -> isEmulated ? 6 : 1;
             case DOUBLE_TO_LONG -> isEmulated ? 16 : 7;
             case EQUAL, LESS, AT_MOST, SMALL_TO_DOUBLE, SHIFT_RIGHT -> 2;
             case MIN, MAX, DOUBLE_TO_FLOAT, OUT_OF_BOUNDS -> 4;
-            case DIVIDE, DOUBLE_TO_INT, SUM -> 7;
+            case DIVIDE, DOUBLE_TO_INT -> 7;
             case DIVIDE_INTS, SQRT -> 14;
             default -> 1;
         };

@@ -35,7 +35,7 @@ final class Dependences {
         for (Node node : body.where(Dependences::varies)) {
             members.computeIfAbsent(unitOf(node), _ -> new ArrayList<>()).add(node);
             for (Node operand : node.operands()) {
-                if (varies(operand) && !(node.isCarried() && node.stride() != null)) {
+                if (varies(operand) && !node.isInduction()) {
                     needsOf(unitOf(node)).add(unitOf(operand));
                     users.computeIfAbsent(unitOf(operand), _ -> new HashSet<>()).add(unitOf(node));
                 }
@@ -70,7 +70,8 @@ final class Dependences {
     /** {@return whether each stage that needs a unit computes it for itself} Counters are cheap, and no column can hold a reference. */
     boolean isRecomputed(Node unit) {
         return switch (unit.operation()) {
-            case PHI -> unit.stride() != null;
+            case PHI -> unit.isInduction();
+case CONGRUENCE -> true;
             case LONG_TO_INT -> isRecomputed(unit.operand(0));
             case ADD -> unit.kind() == Kind.LONG && unit.operand(1).isInvariant() && isRecomputed(unit.operand(0));
             case LOAD_NEXT -> unit.kind() == Kind.REFERENCE || (hasVectorForm(unit) && !isOrdered(unit));
@@ -82,7 +83,7 @@ final class Dependences {
     Set<Node> serialUnits() {
         Set<Node> serial = new HashSet<>();
         for (Node unit : units()) {
-            if (unit.isCarried() && unit.stride() == null) {
+            if (unit.isRecurrence()) {
                 Set<Node> cycle = closure(unit, needs);
                 cycle.retainAll(closure(unit, users));
                 serial.addAll(cycle);

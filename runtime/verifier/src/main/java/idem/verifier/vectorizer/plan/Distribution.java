@@ -3,9 +3,11 @@ package idem.verifier.vectorizer.plan;
 import static idem.verifier.vectorizer.ir.Operation.ITERATION;
 import static idem.verifier.vectorizer.ir.Operation.SUM;
 
+import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -102,6 +104,16 @@ final class Distribution {
         return levels.getOrDefault(unit, 0);
     }
 
+    /** Vectors need only the first index of a contiguous access, which is one of their parameters. */
+    private static List<Node> operandsOf(Node node, boolean isVector) {
+        List<Node> operands = new ArrayList<>(node.operands());
+        if (isVector && (node.is(Operation.LOAD_NEXT) || node.is(Operation.STORE_NEXT))) {
+            operands.remove(1);
+        }
+        Induction induction = Induction.of(node);
+        return induction == null ? operands : List.of(induction.addend());
+    }
+
     private Stage stageOf(boolean isVector, Set<Node> units) {
         SortedSet<Node> nodes = new TreeSet<>();
         units.forEach(unit -> nodes.addAll(dependences.membersOf(unit)));
@@ -109,8 +121,7 @@ final class Distribution {
         SortedSet<Node> inputs = new TreeSet<>();
         for (var pending = new ArrayDeque<>(nodes); !pending.isEmpty(); ) {
             Node node = pending.pop();
-            Node stride = node.isCarried() ? node.stride() : null;
-            for (Node operand : stride == null ? node.operands() : List.of(stride)) {
+            for (Node operand : operandsOf(node, isVector)) {
                 if (operand.isInvariant()) {
                     invariants.add(operand);
                 } else if (dependences.isRecomputed(operand) && nodes.add(operand)) {

@@ -99,7 +99,7 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
         // Within these limits neither an int nor the count can overflow.
         outer.stopIf(graph.apply(LESS, graph.constant(Integer.MAX_VALUE - 1), bound), entry);
         outer.stopIf(graph.apply(LESS, first, Integer.MIN_VALUE), entry);
-        counter.operands().set(2, counter.next().unwrapped());
+        counter.replaceNext(counter.next().unwrapped());
         Node end = graph.apply(ADD, bound, beyond);
         return graph.apply(SELECT, graph.apply(LESS, first, end), graph.apply(SUBTRACT, end, first), graph.constant(0));
     }

@@ -169,11 +169,10 @@ final class Assembler {
     }
 
     void evex(Opcode opcode, int vectorBytes, Masking masking, int register, int source, Operand operand) {
-        int extended = opcode == Opcode.VGATHERQPD ? ((Memory) operand).index() : source;
         int broadcast = operand instanceof Memory memory && memory.isBroadcast() ? 0x10 : 0;
         bytes(0x62, (~extensions(register, operand) & 7) << 5 | (~register & 16) | opcode.map());
         bytes((opcode.evexW ? 0x80 : 0) | (~source & 15) << 3 | 4 | opcode.prefix);
-        bytes(masking.bits | (vectorBytes / 32) << 5 | broadcast | (~extended & 16) >> 1, opcode.lastByte());
+        bytes(masking.bits | (vectorBytes / 32) << 5 | broadcast | (~source & 16) >> 1, opcode.lastByte());
         modRm(register, operand);
     }
 

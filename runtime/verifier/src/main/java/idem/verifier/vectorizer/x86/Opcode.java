@@ -11,7 +11,7 @@ enum Opcode {
     VMASKMOVPD_LOAD(0x382D),
     VMASKMOVPS_STORE(0x382E),
     VMASKMOVPD_STORE(0x382F),
-    VGATHERQPD(0x3893),
+    VALIGNQ(0x3A03),
     VPMOVSXBQ(0x3822),
     VPMOVSXWQ(0x3824),
     VPMOVZXWQ(0x3834),
@@ -94,7 +94,7 @@ enum Opcode {
 
     boolean vexW() {
         return switch (this) {
-            case VMOVQ_TO_GENERAL, VGATHERQPD, VPSLLVQ, VPSRLVQ, VFMADD213PD -> true;
+            case VMOVQ_TO_GENERAL, VPSLLVQ, VPSRLVQ, VFMADD213PD -> true;
             default -> false;
         };
     }

@@ -119,7 +119,9 @@ final class Routine {
         return constants.computeIfAbsent(words, _ -> {
             words.reversed().forEach(pool::push);
             var home = new Memory(CODE, -pool.size() * Long.BYTES);
-            return new Vector(words.size() == 1 ? home.broadcast() : home);
+            var constant = new Vector(words.size() == 1 ? home.broadcast() : home);
+constant.literal = words.size() == 1 ? words.getFirst() : null;
+return constant;
         });
     }
 

@@ -5,13 +5,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/** A virtual register, which is set once. Its fields are the {@link RegisterAllocator}'s. */
+/** A virtual register, which is set once. Its place is the {@link RegisterAllocator}'s. */
 final class Vector {
     static final int NO_REGISTER = -1;
 
     /** Where it can be loaded from. */
     @Nullable
     Memory home;
+
+    /** What every lane holds, if that is a constant. */
+    @Nullable Long literal;
 
     boolean isSpilled;
     int register = NO_REGISTER;

@@ -71,7 +71,7 @@ record VectorArithmetic(Routine code) {
         return switch (node.operation()) {
             case ADD -> code.binary(isDouble ? VADDPD : VPADDQ, x, y);
             case SUBTRACT -> code.binary(isDouble ? VSUBPD : VPSUBQ, x, y);
-            case MULTIPLY -> isDouble ? code.binary(VMULPD, x, y) : multiply(x, y, node.operand(1));
+            case MULTIPLY -> isDouble ? code.binary(VMULPD, x, y) : multiply(x, y);
             case MULTIPLY_INTS -> code.binary(VPMULDQ, x, y);
             case DIVIDE -> code.binary(VDIVPD, x, y);
             // A quotient of ints that is not whole is too far from a whole number to be rounded to one.
@@ -108,7 +108,7 @@ record VectorArithmetic(Routine code) {
             case EQUAL -> isDouble ? compare(VCMPPD, x, y, EQUAL) : compare(VPCMPEQQ, x, y);
             case LESS -> isDouble ? compare(VCMPPD, x, y, LESS) : compare(VPCMPGTQ, y, x);
             case AT_MOST -> compare(VCMPPD, x, y, AT_MOST);
-            case OUT_OF_BOUNDS -> not(isInBounds(x, y));
+            case OUT_OF_BOUNDS -> isOutOfBounds(x, y);
             case SELECT -> select(x, operands.get(1), y);
             default -> throw new IllegalArgumentException(node.operation() + " has no form in vectors");
         };
@@ -140,8 +140,10 @@ record VectorArithmetic(Routine code) {
                 at -> code.assembler.vector(VPERMD, at.result(), at.register(0), at.last()));
     }
 
-    Vector isInBounds(Vector index, Vector length) {
-        return code.binary(VPAND, compare(VPCMPGTQ, index, code.constant(-1)), compare(VPCMPGTQ, length, index));
+    /** An index is out of bounds just if it, or its distance from the last element, is negative. */
+    Vector isOutOfBounds(Vector index, Vector length) {
+        Vector distance = code.binary(VPADDQ, not(index), length);
+        return compare(VPCMPGTQ, code.constant(0), code.binary(VPOR, index, distance));
     }
 
     Vector compare(Opcode opcode, Vector left, Vector right, int... predicate) {
@@ -155,12 +157,11 @@ record VectorArithmetic(Routine code) {
         });
     }
 
-    /** @param factor the node of {@code y} */
-    Vector multiply(Vector x, Vector y, Node factor) {
+    Vector multiply(Vector x, Vector y) {
         if (isWide()) {
             return code.binary(VPMULLQ, x, y);
         }
-        Vector highOfY = factor.is(Operation.CONSTANT) ? code.constant(factor.value() >>> Integer.SIZE) : highHalf(y);
+        Vector highOfY = y.literal != null ? code.constant(y.literal >>> Integer.SIZE) : highHalf(y);
         Vector crossed = code.binary(VPADDQ, code.binary(VPMULUDQ, highHalf(x), y), code.binary(VPMULUDQ, x, highOfY));
         return code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), shift(Operation.SHIFT_LEFT, crossed, Integer.SIZE));
     }

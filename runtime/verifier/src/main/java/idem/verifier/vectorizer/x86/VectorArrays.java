@@ -6,19 +6,22 @@ import static idem.verifier.vectorizer.x86.Assembler.RAX;
 import static idem.verifier.vectorizer.x86.Assembler.RCX;
 import static idem.verifier.vectorizer.x86.Assembler.RDX;
 import static idem.verifier.vectorizer.x86.Assembler.RSP;
+import static idem.verifier.vectorizer.x86.Opcode.VALIGNQ;
 import static idem.verifier.vectorizer.x86.Opcode.VCVTPD2PS;
 import static idem.verifier.vectorizer.x86.Opcode.VCVTPS2PD;
-import static idem.verifier.vectorizer.x86.Opcode.VGATHERQPD;
 import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPD_LOAD;
 import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPD_STORE;
 import static idem.verifier.vectorizer.x86.Opcode.VMASKMOVPS_STORE;
 import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_LOAD;
 import static idem.verifier.vectorizer.x86.Opcode.VMOVUPD_STORE;
 import static idem.verifier.vectorizer.x86.Opcode.VMOVUPS_STORE;
+import static idem.verifier.vectorizer.x86.Opcode.VPAND;
+import static idem.verifier.vectorizer.x86.Opcode.VPBLENDD;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXBQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXDQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXWQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVZXWQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPOR;
 import static idem.verifier.vectorizer.x86.Opcode.VPXOR;
 
 import idem.verifier.vectorizer.ir.Node;
@@ -53,12 +56,16 @@ final class VectorArrays {
     private final Layout layout;
     private final Map<Node, Memory> addresses = new HashMap<>();
 
+    /** Where a vector of indexes is taken apart. */
+    private final Memory indexes;
+
     /** Saves the arrays' addresses, which must be the first thing that the function does. */
     VectorArrays(Routine code, Layout layout, List<Node> arrays) {
         this.code = code;
         this.assembler = code.assembler;
         this.arithmetic = new VectorArithmetic(code);
         this.layout = layout;
+        this.indexes = code.newSlot();
         for (Node array : arrays) {
             int place = addresses.size();
             Operand argument = place < ARGUMENTS.length
@@ -88,9 +95,9 @@ final class VectorArrays {
     }
 
     /** Loads the lanes of a last vector that are in the mask. */
-    Vector loadLast(Node load, Vector index, Vector mask) {
+    Vector loadLast(Node load, Vector laneNumbers, Vector mask) {
         if (bytesOf(load) < Long.BYTES) {
-            return gather(load, index, mask);
+            return gather(load, code.binary(VPAND, mask, laneNumbers), () -> assembler.general(General.LEA, RAX, next(load, 0)));
         }
         return code.compute(Form.REGISTERS, List.of(mask), at -> {
             if (code.width == Width.AVX512) {
@@ -102,11 +109,12 @@ final class VectorArrays {
         });
     }
 
+    /** An index that is out of bounds becomes -1, here and in the next method. */
     Vector load(Node load, Vector index, Vector length) {
-        return gather(load, index, arithmetic.isInBounds(index, length));
+        return gather(load, code.binary(VPOR, index, arithmetic.isOutOfBounds(index, length)), () -> loadAddress(load));
     }
 
-    /** Loads one element for all lanes, which have the same index. An index out of bounds becomes -1. */
+    /** Loads one element for all lanes, which have the same index. */
     Vector loadUniform(Node load, Vector index) {
         return widen(load, code.compute(Form.REGISTERS, List.of(index), at -> {
             assembler.moveFirstLane(RCX, at.register(0));
@@ -114,7 +122,8 @@ final class VectorArrays {
             assembler.immediate(General.SUB, new Register(RAX), 1);
             assembler.general(General.CMP, RCX, Routine.word(layout.parameter(load.operand(2))));
             assembler.general(General.CMOVAE, RCX, RAX);
-            code.move(at.result(), endingWith(load, RCX).broadcast());
+            loadAddress(load);
+            code.move(at.result(), endingWithElement(load));
         }));
     }
 
@@ -151,17 +160,29 @@ final class VectorArrays {
         }
     }
 
-    private Vector gather(Node load, Vector index, Vector mask) {
-        return widen(load, code.compute(Form.REGISTERS, List.of(index, mask), at -> {
-            assembler.vector(VPXOR, at.result(), at.result(), new Register(at.result()));
-            Memory elements = endingWith(load, at.register(0));
-            if (code.width == Width.AVX512) {
-                code.toMaskRegister(at.register(1));
-                assembler.evex(VGATHERQPD, code.width.bytes(), Masking.KEEP, at.result(), 0, elements);
-            } else {
-                // The instruction clears its mask.
-                code.move(code.scratch(), at.last());
-                assembler.vector(VGATHERQPD, at.result(), code.scratch(), elements);
+    /**
+     * Loads each lane by itself, which is faster than the instruction for gathering.
+     *
+     * @param base writes code that puts the address of element 0 into RAX
+     */
+    private Vector gather(Node load, Vector index, Runnable base) {
+        return widen(load, code.compute(Form.REGISTERS, List.of(index), at -> {
+            assembler.vector(VMOVUPD_STORE, at.register(0), 0, indexes);
+            base.run();
+            int last = code.width.lanes() - 1;
+            for (int lane = last; lane >= 0; lane--) {
+                assembler.general(General.LOAD, RCX, new Memory(indexes.base(), indexes.offset() + lane * Long.BYTES));
+                if (lane == last) {
+                    code.move(at.result(), endingWithElement(load));
+                } else if (code.width == Width.AVX512) {
+                    // This moves the lanes up by one.
+                    assembler.vector(VALIGNQ, at.result(), at.result(), endingWithElement(load));
+                    assembler.bytes(last);
+                } else {
+                    code.move(code.scratch(), endingWithElement(load));
+                    assembler.vector(VPBLENDD, at.result(), at.result(), new Register(code.scratch()));
+                    assembler.bytes(0b11 << (2 * lane));
+                }
             }
         }));
     }
@@ -182,18 +203,22 @@ final class VectorArrays {
         return arithmetic.permute(words, part -> part % code.width.lanes() * 2 + half);
     }
 
-    /** Writes code that finds an element's address, as the next method does too. */
+    /** Writes code that finds the address of a contiguous access. */
     private Memory next(Node access, int ahead) {
         int bytes = bytesOf(access);
-        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(access.operand(0))));
+        loadAddress(access);
         assembler.general(General.LOAD, RCX, Routine.word(layout.parameter(access.operand(1))));
         assembler.general(General.ADD, RCX, VectorLoop.ITERATION);
         return new Memory(RAX, ahead * bytes).indexed(RCX, bytes);
     }
 
-    private Memory endingWith(Node load, int index) {
-        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(load.operand(0))));
-        return new Memory(RAX, bytesOf(load) - Long.BYTES).indexed(index, bytesOf(load));
+    private void loadAddress(Node access) {
+        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(access.operand(0))));
+    }
+
+    /** The array is in RAX, and the index in RCX. */
+    private static Memory endingWithElement(Node load) {
+        return new Memory(RAX, bytesOf(load) - Long.BYTES).indexed(RCX, bytesOf(load)).broadcast();
     }
 
     private static int bytesOf(Node access) {

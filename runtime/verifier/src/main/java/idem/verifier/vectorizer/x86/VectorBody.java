@@ -109,7 +109,7 @@ final class VectorBody {
             case LOAD_NEXT ->
                 present == null
                         ? arrays.loadNext(node, ahead(vector))
-                        : arrays.loadLast(node, operand.apply(1), present);
+                        : arrays.loadLast(node, function.laneNumbers(), present);
             default ->
                 new VectorArithmetic(code)
                         .compute(

@@ -7,6 +7,7 @@ import static idem.verifier.vectorizer.x86.Assembler.RSI;
 import static idem.verifier.vectorizer.x86.Opcode.VPADDQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPCMPGTQ;
 
+import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Layout;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -36,6 +38,8 @@ public final class VectorLoop {
     static final int FUEL = R9;
 
     private static final int COUNT = RSI;
+
+    private static final int MOST_VECTORS = 4;
 
     /** Longer code than this, in nodes times vectors, would not fit the processor's cache of decoded instructions. */
     private static final int MOST_INTERLEAVED = 2400;
@@ -68,8 +72,7 @@ public final class VectorLoop {
     public static MethodHandle compile(Stage stage, Layout layout, Width width) {
         var loop = new VectorLoop(stage, layout, width);
         loop.writeStart();
-        loop.writeInterleaved(Integer.getInteger(
-                "K", Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, 4)));
+        loop.writeInterleaved(Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, MOST_VECTORS));
         loop.writeTail();
         return ExecutableMemory.link(
                 loop.code.load(layout::reserve), stage.arrays().size());
@@ -80,14 +83,26 @@ public final class VectorLoop {
             assembler.general(General.XOR, ITERATION, ITERATION);
             assembler.general(General.LOAD, FUEL, Routine.word(Layout.FUEL));
         });
-        for (Node induction : stage.where(Node::isCarried)) {
-            Node stride = Objects.requireNonNull(induction.stride());
-            Vector offsets =
-                    stride.isConstant(1) ? laneNumbers : arithmetic.multiply(laneNumbers, parameter(stride), stride);
+        for (Node variable : stage.where(Node::isCarried)) {
             Memory slot = code.newSlot();
-            inductions.put(induction, slot);
-            code.write(slot, code.binary(VPADDQ, offsets, parameter(induction)));
+            inductions.put(variable, slot);
+            code.write(slot, advanced(variable, parameter(variable), IntStream.range(0, code.width.lanes()).toArray()));
         }
+    }
+
+    /** @param iterations by how many to advance an induction variable: one number for each lane, or one for all */
+    private Vector advanced(Node variable, Vector value, int... iterations) {
+        Induction induction = Objects.requireNonNull(Induction.of(variable));
+        Node addend = induction.addend();
+        Vector added = addend.is(Operation.CONSTANT)
+                ? powers(0, induction.factor(), addend.value(), iterations)
+                : arithmetic.multiply(parameter(addend), powers(0, 1, 1, iterations));
+        return code.binary(
+                VPADDQ, induction.factor() == 1 ? value : arithmetic.multiply(value, powers(1, induction.factor(), 0, iterations)), added);
+    }
+
+    private Vector powers(long start, long factor, long addend, int[] iterations) {
+        return code.constant(IntStream.of(iterations).mapToObj(count -> Induction.advance(start, factor, addend, -1, count)).toList());
     }
 
     private void writeInterleaved(int vectors) {
@@ -138,19 +153,16 @@ public final class VectorLoop {
             requireFuel(0);
         }
         Map<Memory, Vector> following = new LinkedHashMap<>();
-        inductions.forEach((induction, slot) -> {
-            Node stride = Objects.requireNonNull(induction.stride());
-            Vector step = stride.is(Operation.CONSTANT)
-                    ? code.constant(stride.value() * code.width.lanes())
-                    : arithmetic.shift(
-                            Operation.SHIFT_LEFT, parameter(stride), Integer.numberOfTrailingZeros(code.width.lanes()));
-            List<Vector> values = new ArrayList<>();
-            Vector value = code.read(slot);
-            for (; values.size() < body.vectors(); value = code.binary(VPADDQ, value, step)) {
-                values.add(induction.next().is(Operation.LONG_TO_INT) ? arithmetic.toInt(value) : value);
+        inductions.forEach((variable, slot) -> {
+            List<Vector> values = new ArrayList<>(List.of(code.read(slot)));
+            while (values.size() < body.vectors()) {
+                values.add(advanced(variable, values.getLast(), code.width.lanes()));
             }
-            body.define(induction, values);
-            following.put(slot, value);
+            following.put(slot, advanced(variable, values.getFirst(), body.vectors() * code.width.lanes()));
+            if (Objects.requireNonNull(Induction.of(variable)).isInt()) {
+                values.replaceAll(arithmetic::toInt);
+            }
+            body.define(variable, values);
         });
         body.write(stopped);
         following.forEach(code::write);
@@ -170,6 +182,10 @@ public final class VectorLoop {
     Routine code() {
         return code;
     }
+
+    Vector laneNumbers() {
+ return laneNumbers;
+}
 
     VectorArrays arrays() {
         return arrays;
