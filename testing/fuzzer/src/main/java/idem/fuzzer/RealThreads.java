@@ -211,7 +211,11 @@ final class RealThreads {
                 1,
                 TimeUnit.DAYS,
                 new LinkedBlockingQueue<>(),
-                task -> new ProgramThread(task, "worker"),
+                task -> {
+var worker = new ProgramThread(task, "worker");
+worker.allowKernels();
+return worker;
+},
                 new ThreadPoolExecutor.DiscardPolicy());
         final ScheduledThreadPoolExecutor wire =
                 new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());

@@ -25,6 +25,10 @@ final class RandomLoops {
             public class Loops implements idem.api.Program {
                 static final double ROOT = Math.sqrt(2);
                 static final double[] TABLE = {0.25, -1, 1e9, 3};
+                float level;
+                enum Side { BUY, SELL }
+                Side[] sides = Side.values();
+                java.util.DoubleSummaryStatistics statistics = new java.util.DoubleSummaryStatistics();
                 record Point(double x) {}
                 static final class Generator {
                     long state;
@@ -83,11 +87,12 @@ final class RandomLoops {
                 }
                 void begin(long a) { twin = a %% 5 == 0 ? own : new Generator(a); }
                 double[] end(double sum, double second, float single, int count, long state, int i, RuntimeException thrown) {
-                    long draws = state ^ random.nextLong() ^ classic.nextLong() ^ own.state ^ twin.state * 3;
+                    long drawn = state ^ random.nextLong() ^ classic.nextLong() ^ own.state ^ twin.state * 3;
                     int ending = thrown == null ? 0 : thrown.getClass().getName().length();
                     double field = total;
                     total = 0;
-                    return new double[] {sum, second, single, field, count, i, ending, (int) draws, draws >> 32};
+                    return new double[] {sum, second, single, field, count, i, ending, (int) drawn, drawn >> 32,
+                        level, statistics.getMax()};
                 }
             %s}
             """;

@@ -55,7 +55,7 @@ public class Models implements idem.api.Program {
     public void wire(idem.api.Wiring wiring) {
         damage(0); damagesOf100(0); damagesOf10000(0); european(0); asian(0); barrier(0); compoundPoisson(0); pareto(0);
         credit(0); circle(0); interpolation(0); binarySearch(0); histogram(0); windField(0); floats(0); gaussian(0);
-        markov(0); queue(0); rejection(0); ruin(0); axpy(0); dot(0); lanes(0);
+        markov(0); queue(0); rejection(0); ruin(0); axpy(0); dot(0); lanes(0); aggregate(0); copula(0);
     }
 
     static long mix(long x) {
@@ -168,6 +168,38 @@ public class Models implements idem.api.Program {
                 loss += Math.min(exp(10 + 1.5 * normal(random.nextDouble(), random.nextDouble())), 1e6);
             }
             total += Math.max(loss - 2e5, 0);
+        }
+        return total;
+    }
+
+    public double aggregate(int n) {
+        var random = new Xoshiro(stream());
+        double[] years = new double[n / 5];
+        for (int year = 0; year < years.length; year++) {
+            int claims = -1;
+            double product = 1;
+            do {
+                claims++;
+                product *= random.next();
+            } while (product > exp(-5));
+            for (int claim = 0; claim < claims; claim++) years[year] += exp(10 + 1.5 * normal(random.next(), random.next()));
+        }
+        return years.length == 0 ? 0 : years[years.length - 1];
+    }
+
+    public double copula(int n) {
+        var random = new SplittableRandom(stream());
+        double[] draws = new double[transitions.length];
+        double total = 0;
+        for (int path = 0; path < n / 3; path++) {
+            for (int k = 0; k < draws.length; k++) draws[k] = normal(random.nextDouble(), random.nextDouble());
+            double basket = 0;
+            for (int asset = 0; asset < draws.length; asset++) {
+                double shock = 0;
+                for (int k = 0; k <= asset; k++) shock += transitions[asset][k] * draws[k];
+                basket += exp(0.2 * shock);
+            }
+            total += Math.max(basket - 3, 0);
         }
         return total;
     }

@@ -107,6 +107,8 @@ final class KernelClass {
         Class<?> type = load(field.type());
         Lookup trusted = RawFields.trustedLookup();
         try {
+            // An initializer must not run, or fail, in a kernel on behalf of a path that no lane takes.
+            trusted.ensureInitialized(owner);
             MethodHandle handle;
             if (sets) {
                 handle = trusted.findSetter(owner, field.name(), type);

@@ -205,6 +205,16 @@ final class ScalarCode {
             case LONG_TO_INT, DOUBLE_TO_INT -> castThrough(INT_TYPE, node);
             case DOUBLE_TO_FLOAT -> castThrough(FLOAT_TYPE, node);
             case LONG_TO_DOUBLE, SMALL_TO_DOUBLE, DOUBLE_TO_LONG -> castThrough(type, node);
+            case FLOAT_FROM_BITS -> {
+                code.cast(LONG_TYPE, INT_TYPE);
+                owner.invokeStatic(Float.class, "intBitsToFloat", "(I)F");
+                widen(FLOAT_TYPE);
+            }
+            case FLOAT_TO_BITS -> {
+                code.cast(DOUBLE_TYPE, FLOAT_TYPE);
+                owner.invokeStatic(Float.class, "floatToRawIntBits", "(F)I");
+                widen(INT_TYPE);
+            }
             case FROM_BITS -> owner.invokeStatic(Double.class, "longBitsToDouble", "(J)D");
             case TO_BITS -> owner.invokeStatic(Double.class, "doubleToRawLongBits", "(D)J");
             default -> throw new IllegalArgumentException(node.operation() + " is not arithmetic");

@@ -53,16 +53,38 @@ public final class Canonicalizer {
 
     private LoopBody copyAll(LoopBody traced) {
         traced.where(node -> node.is(STOP)).forEach(stop -> assume(stop.operand(0), false));
-        traced.where(node -> !node.is(STOP)).forEach(node -> copies.put(node, checked(node, copy(node))));
-        for (Node open : traced.where(node -> node.is(PHI) || node.isLoop())) {
-            copyOf(open).close(copyOf(open.operands().getLast()));
+        Map<Node, List<Node>> slices = Slices.of(traced);
+        for (Node node : traced.where(other -> !other.is(STOP))) {
+            if (node.is(Operation.RESULT) && slices.containsKey(node.loop())) {
+                copySlice(Objects.requireNonNull(slices.remove(node.loop())));
+            }
+            if (!copies.containsKey(node)) {
+                copies.put(node, checked(node, copy(node)));
+            }
         }
+        close(traced.nodes());
         traced.where(node -> node.isCarried() || node.isStore()).forEach(root -> roots.add(copyOf(root)));
         for (Node variable : traced.where(Node::isCarried).stream().map(this::copyOf).toList()) {
             Congruences.stepOf(variable, LoopBody.of(roots), graph).ifPresent(variable::replaceNext);
             findSum(variable);
         }
         return LoopBody.of(roots);
+    }
+
+    /** Makes a second copy of a part of a loop, from which the part's results are then taken. */
+    private void copySlice(List<Node> slice) {
+        Map<Node, Node> ofWholeLoop = new HashMap<>(copies);
+        slice.forEach(node -> copies.put(node, checked(node, copy(node))));
+        close(slice);
+        copies.putAll(ofWholeLoop);
+    }
+
+    private void close(List<Node> copied) {
+        for (Node node : copied) {
+            if (node.is(PHI) || node.isLoop()) {
+                copyOf(node).close(copyOf(node.next()));
+            }
+        }
     }
 
     private void assume(Node condition, boolean holds) {

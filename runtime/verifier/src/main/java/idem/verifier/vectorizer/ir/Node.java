@@ -14,6 +14,7 @@ import static idem.verifier.vectorizer.ir.Operation.STORE_NEXT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
@@ -131,6 +132,15 @@ public final class Node implements Comparable<Node> {
     /** {@return the loop of which this is a result} */
     public Node loop() {
         return operand(0).operand(0);
+    }
+
+    /** {@return the outermost inner loop that this is in or is a result of, and otherwise itself} */
+    public Node unit() {
+        Node unit = is(RESULT) ? loop() : this;
+        while (unit.depth > 2) {
+            unit = Objects.requireNonNull(unit.scope).operand(0);
+        }
+        return unit.depth == 2 ? Objects.requireNonNull(unit.scope) : unit;
     }
 
     /** {@return a phi's first value} */

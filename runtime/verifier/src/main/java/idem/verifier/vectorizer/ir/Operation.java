@@ -80,6 +80,8 @@ public enum Operation {
     DOUBLE_TO_FLOAT,
     FROM_BITS(DOUBLE),
     TO_BITS(LONG),
+    FLOAT_FROM_BITS(DOUBLE),
+    FLOAT_TO_BITS(LONG),
     EQUAL(BOOLEAN),
     LESS(BOOLEAN),
     /** Only for doubles. */

@@ -33,11 +33,11 @@ final class Dependences {
         stores = body.where(Node::isStore);
         accesses = body.where(node -> node.isStore() || node.is(LOAD) || node.is(LOAD_NEXT));
         for (Node node : body.where(Dependences::varies)) {
-            members.computeIfAbsent(unitOf(node), _ -> new ArrayList<>()).add(node);
+            members.computeIfAbsent(node.unit(), _ -> new ArrayList<>()).add(node);
             for (Node operand : node.operands()) {
                 if (varies(operand) && !node.isInduction()) {
-                    needsOf(unitOf(node)).add(unitOf(operand));
-                    users.computeIfAbsent(unitOf(operand), _ -> new HashSet<>()).add(unitOf(node));
+                    needsOf(node.unit()).add(operand.unit());
+                    users.computeIfAbsent(operand.unit(), _ -> new HashSet<>()).add(node.unit());
                 }
             }
         }
@@ -45,14 +45,6 @@ final class Dependences {
 
     static boolean varies(Node node) {
         return !node.isInvariant() && !node.is(ITERATION);
-    }
-
-    static Node unitOf(Node node) {
-        Node unit = node.is(RESULT) ? node.loop() : node;
-        while (unit.depth() > 2) {
-            unit = Objects.requireNonNull(unit.scope()).operand(0);
-        }
-        return unit.depth() == 2 ? Objects.requireNonNull(unit.scope()) : unit;
     }
 
     Set<Node> units() {
@@ -97,7 +89,7 @@ case CONGRUENCE -> true;
     /** {@return the units that touch an element which another iteration may store, and all that need them} */
     Set<Node> unitsOrderedByMemory() {
         Set<Node> ordered = new HashSet<>();
-        accesses.stream().filter(this::isOrdered).forEach(access -> ordered.addAll(closure(unitOf(access), users)));
+        accesses.stream().filter(this::isOrdered).forEach(access -> ordered.addAll(closure(access.unit(), users)));
         return ordered;
     }
 

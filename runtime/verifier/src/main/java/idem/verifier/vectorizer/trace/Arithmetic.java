@@ -121,6 +121,10 @@ record Arithmetic(Graph graph) {
         return fits ? value : narrowed(type, value.node());
     }
 
+    Symbol zeroOrOne(Node condition) {
+        return new Computed(INT_TYPE, graph.apply(SELECT, condition, graph.constant(1), graph.constant(0)));
+    }
+
     /** {@return where a jump from {@code IFEQ} to {@code IFLE} is taken} */
     Node test(int opcode, Comparison comparison) {
         Node left = comparison.left();

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -84,8 +85,10 @@ record Calls(Walker walker, State state, Effects effects) {
     private @Nullable Symbol intrinsic(MethodInsnNode call, List<? extends Symbol> arguments) {
         return switch (call.owner + '.' + call.name) {
             case "java/lang/Double.longBitsToDouble" -> apply(FROM_BITS, call, arguments);
-            // Only the JDK's code can call this, and lets nothing but another NaN depend on which NaN it has.
+            // Only the JDK's code can call these two, and lets nothing but another NaN depend on which NaN it has.
             case "java/lang/Double.doubleToRawLongBits" -> apply(TO_BITS, call, arguments);
+            case "java/lang/Float.floatToRawIntBits" -> apply(Operation.FLOAT_TO_BITS, call, arguments);
+            case "java/lang/Float.intBitsToFloat" -> apply(Operation.FLOAT_FROM_BITS, call, arguments);
             case "java/lang/Object.getClass" ->
                 arguments.getFirst() instanceof Symbol.Temporary made ? new Symbol.ClassLiteral(made.type()) : null;
             case ATOMIC_LONG + ".compareAndSet" -> compareAndSet(arguments);
@@ -93,11 +96,18 @@ record Calls(Walker walker, State state, Effects effects) {
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
             case RUNTIME + "StaticField.read" -> arguments.size() == 2 ? apply(OWN_STATIC, call, arguments) : null;
+            
+            case RUNTIME + "Identities.same" -> same(arguments.get(0), arguments.get(1));
             default ->
-                call.owner.startsWith("java/lang/FdLibm$") && call.name.equals("compute")
-                        ? costly(call, arguments)
-                        : null;
+                call.owner.startsWith("java/lang/FdLibm$") && call.name.equals("compute") ? costly(call, arguments) : null;
         };
+    }
+
+    /** A program's {@code ==} compares many of the JDK's objects by value, but never its own. */
+    private @Nullable Symbol same(Symbol left, Symbol right) {
+        return walker.methods.isProgramClass(left.type().getInternalName())
+                ? walker.arithmetic.zeroOrOne(walker.heap.areSame(left, right))
+                : null;
     }
 
     private Symbol apply(Operation operation, MethodInsnNode call, List<? extends Symbol> arguments) {

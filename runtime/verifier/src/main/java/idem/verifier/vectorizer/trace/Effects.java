@@ -10,6 +10,7 @@ import static idem.verifier.vectorizer.ir.Operation.STORE;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Type;
@@ -23,6 +24,7 @@ final class Effects {
     private final List<Node> roots;
 
     private Node stopped;
+    private Node outOfBounds;
 
     Effects(Graph graph) {
         this(graph, graph.iteration(), new ArrayList<>());
@@ -33,6 +35,7 @@ final class Effects {
         this.scope = scope;
         this.roots = roots;
         this.stopped = graph.constant(false);
+        this.outOfBounds = stopped;
     }
 
     Effects inside(Node loop) {
@@ -50,6 +53,11 @@ final class Effects {
     /** {@return the lanes that stop in this iteration of an inner loop} */
     Node stopped() {
         return stopped;
+    }
+
+    /** {@return those of them that have left an array} A search would otherwise go on for ever in such a lane. */
+    Node outOfBounds() {
+        return outOfBounds;
     }
 
     /** Stops every lane that is in this state. */
@@ -70,6 +78,7 @@ final class Effects {
                     state.path.contains(condition) ? state.condition() : graph.apply(AND, state.condition(), condition);
             if (scope.isLoop()) {
                 stopped = graph.apply(OR, stopped, lanes);
+ if (condition.is(Operation.OUT_OF_BOUNDS)) { outOfBounds = graph.apply(OR, outOfBounds, lanes); }
             } else {
                 roots.add(graph.apply(STOP, lanes));
             }
@@ -77,9 +86,6 @@ final class Effects {
     }
 
     void store(Type type, Node array, Node index, Node value, State state) {
-        if (scope.isLoop()) {
-            throw new NotVectorizable("a loop inside it stores into an array");
-        }
         // The serial number keeps apart two stores that are alike, since another may come between them.
         roots.add(graph.node(
                 STORE,

@@ -1,3 +1,9 @@
+/*
+ * The algorithms are from fdlibm, which bears this notice:
+ *
+ * Copyright (C) 1993, 2004 by Sun Microsystems, Inc. All rights reserved.
+ * Permission to use, copy, modify, and distribute this software is freely granted, provided that this notice is preserved.
+ */
 package idem.verifier.vectorizer.trace;
 
 import static java.lang.Double.doubleToRawLongBits;

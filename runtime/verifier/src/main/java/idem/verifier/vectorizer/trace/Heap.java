@@ -23,6 +23,8 @@ import org.objectweb.asm.Type;
  * iteration. Different nodes are taken for different objects, and the kernel stops where that matters and is not so.
  */
 final class Heap {
+    private static final String MANY_ELEMENTS = "a loop inside it changes an array, and uses more than one of its elements";
+
     /** @param part a field's symbol, or an array's descriptor */
     private record Written(Node holder, String part) {}
 
@@ -89,27 +91,49 @@ final class Heap {
     }
 
     Symbol load(Symbol array, Node index, State state, Effects effects) {
-        String descriptor = array.type().getDescriptor();
-        List<Node> operands =
-                new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
-        if (written.contains(new Written(array.node(), descriptor))) {
-            operands.add(graph.iteration());
-        }
-        Type element = elementOf(array);
-        return new Computed(
-                element, effects.forwardStores(graph.node(LOAD, Kind.of(element), 0, descriptor, operands)));
+        return state.get(elementOf(array, index, state, effects));
     }
 
     void store(Symbol array, Node index, Symbol value, State state, Effects effects) {
         var _ = checkedLength(array, index, state, effects);
-        Type element = elementOf(array);
-        noteWrite(array.node(), array.type().getDescriptor(), element);
-        effects.store(
-                array.type(),
-                array.node(),
-                index,
-                arithmetic.assigned(element, value).node(),
-                state);
+        noteWrite(array.node(), array.type().getDescriptor(), componentOf(array));
+        Symbol stored = arithmetic.assigned(componentOf(array), value);
+        if (!effects.scope().isLoop()) {
+            effects.store(array.type(), array.node(), index, stored.node(), state);
+        } else if (index.depth() <= 1) {
+            state.set(elementOf(array, index, state, effects), stored);
+        } else {
+            throw new NotVectorizable(MANY_ELEMENTS);
+        }
+    }
+
+    /** Stores the elements that an inner loop has changed, once it has been left for the vectorized one. */
+    void storeElements(State state, Effects effects) {
+        for (State.Element element : state.elements()) {
+            requireOnly(element, state);
+            store(element.array(), element.index(), state.remove(element), state, effects);
+        }
+    }
+
+    private State.Element elementOf(Symbol array, Node index, State state, Effects effects) {
+        String descriptor = array.type().getDescriptor();
+        List<Node> operands = new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
+        if (written.contains(new Written(array.node(), descriptor))) {
+            operands.add(graph.iteration());
+        }
+        Type type = componentOf(array);
+        Node first = effects.forwardStores(graph.node(LOAD, Kind.of(type), 0, descriptor, operands));
+        var element = new State.Element(array, index, new Computed(type, first));
+        requireOnly(element, state);
+        return element;
+    }
+
+    /** Two indexes may be equal, so they can't be two variables. */
+    private static void requireOnly(State.Element element, State state) {
+        Node array = element.array().node();
+        if (state.elements().stream().anyMatch(other -> other.array().node().equals(array) && !other.equals(element))) {
+            throw new NotVectorizable(MANY_ELEMENTS);
+        }
     }
 
     private Node checkedLength(Symbol array, Node index, State state, Effects effects) {
@@ -145,7 +169,7 @@ final class Heap {
         }
     }
 
-    private static Type elementOf(Symbol array) {
+    private static Type componentOf(Symbol array) {
         return Type.getType(array.type().getDescriptor().substring(1));
     }
 }

@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entry the state in front of the loop
  * @param outer the effects of the code around it
- * @param stopped the lanes that stop in one iteration of it
+ * @param inner those of one iteration of it
  */
-record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stopped) {
+record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inner) {
     /** {@return the edges by which the lanes leave the loop at {@code head}} */
     static List<Edge> trace(Walker walker, ControlFlow flow, int head, State entry, Effects effects) {
         var variables = new LoopVariables(walker, entry);
@@ -50,7 +50,7 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
                     ControlFlow.merge(walker.walk(flow, head, Walker.Region.INNER_LOOP, variables.begin(loop), inner));
             State next = ends.remove(head);
             if (next != null && variables.end(next)) {
-                return new InnerLoop(walker.graph, loop, entry, effects, inner.stopped()).close(next, ends);
+                return new InnerLoop(walker.graph, loop, entry, effects, inner).close(next, ends);
             }
             effects.roots().subList(roots, effects.roots().size()).clear();
             if (next == null) {
@@ -62,14 +62,14 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
 
     private List<Edge> close(State next, SortedMap<Integer, State> exits) {
         Node everStopped = graph.open(PHI, loop, graph.constant(false));
-        everStopped.close(graph.apply(OR, everStopped, stopped));
+        everStopped.close(graph.apply(OR, everStopped, inner.stopped()));
         Node count = exits.size() == 1 ? countOf(exits.firstEntry().getValue()) : null;
         List<Edge> edges = count == null
                 ? closeMasked(next, exits)
                 : List.of(new Edge(
                         exits.firstKey(), closeCounted(count, exits.firstEntry().getValue())));
         // This also keeps a loop that has no other result, but may never end.
-        if (count == null || !stopped.isConstant(0)) {
+        if (count == null || !inner.stopped().isConstant(0)) {
             outer.stopIf(graph.apply(RESULT, everStopped), entry);
         }
         return edges;
@@ -122,7 +122,7 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Node stoppe
     }
 
     private List<Edge> closeMasked(State next, SortedMap<Integer, State> exits) {
-        loop.close(graph.apply(AND, next.condition(), graph.apply(NOT, stopped)));
+        loop.close(graph.apply(AND, next.condition(), graph.apply(NOT, inner.outOfBounds())));
         Map<Integer, Node> taken = new HashMap<>();
         exits.forEach((target, exit) -> {
             Node leaves = exit.condition();

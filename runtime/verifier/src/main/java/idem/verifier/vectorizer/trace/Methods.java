@@ -44,6 +44,7 @@ public final class Methods {
             "java/lang/FdLibm",
             "java/util/Objects",
             "java/util/Arrays",
+"java/util/DoubleSummaryStatistics",
             "java/util/Random",
             SPLITTABLE_RANDOM,
             RANDOM_GENERATOR,
@@ -53,6 +54,11 @@ public final class Methods {
             "idem/verifier/runtime/Constants",
             "idem/verifier/runtime/Draws",
             "idem/verifier/runtime/Indexes");
+
+    /** What a user wrote, where a rewrite has put a call of one of Idem's classes. */
+    private static final Map<String, String> REWRITES = Map.of(
+            "StaticField", "it sets a static field, or uses a field of an enum that may change",
+            "Identities", "it compares objects of the JDK's, or asks for a class");
 
     /** @param receiver the class that the receiver must have for the call to enter the method, or null if any will do */
     record Target(Method method, @Nullable String receiver) {}
@@ -83,6 +89,12 @@ public final class Methods {
         return hierarchy.isSubtype(type, ancestor);
     }
 
+    /** The engine and the JDK implement interfaces too, but only the program extends its own classes. */
+    boolean isProgramClass(String type) {
+        ClassNode found = (Hierarchy.isPlatform(type) || type.startsWith("[")) ? null : hierarchy.find(type);
+        return found != null && (found.access & Opcodes.ACC_INTERFACE) == 0;
+    }
+
     boolean isFinal(String type) {
         ClassNode found = hierarchy.find(type);
         return found != null && (found.access & Opcodes.ACC_FINAL) != 0;
@@ -102,6 +114,10 @@ public final class Methods {
         if (call.owner.equals(FUNCTIONS)) {
             return new Target(read(FUNCTIONS, call.name, call.desc), null);
         }
+        if (call.getOpcode() == Opcodes.INVOKEINTERFACE && call.desc.endsWith(")V") && !Hierarchy.isPlatform(call.owner)) {
+            // Its receiver is most likely another active object.
+            throw refusal(call);
+        }
         Method named = isTraced(call.owner) ? hierarchy.resolve(call) : null;
         if (named == null || named.is(Opcodes.ACC_STATIC) != (call.getOpcode() == Opcodes.INVOKESTATIC)) {
             throw refusal(call);
@@ -120,10 +136,7 @@ public final class Methods {
         List<String> classes = concreteClasses.computeIfAbsent(type, this::findConcreteClasses);
         Set<@Nullable Method> targets = new HashSet<>();
         classes.forEach(receiver -> targets.add(hierarchy.select(receiver, named)));
-        ClassNode declared = hierarchy.find(type);
-        // The engine and the JDK implement interfaces too, but only the program extends its own classes.
-        boolean isClosed =
-                declared != null && !Hierarchy.isPlatform(type) && (declared.access & Opcodes.ACC_INTERFACE) == 0;
+        boolean isClosed = isProgramClass(type);
         if (targets.size() != 1 || (!isClosed && classes.size() != 1)) {
             throw refusal(call);
         }
@@ -189,6 +202,9 @@ public final class Methods {
 
     static NotVectorizable refusal(MethodInsnNode call) {
         String type = Method.shortName(call.owner);
+        if (Hierarchy.isPlatform(call.owner) && REWRITES.containsKey(type)) {
+            return new NotVectorizable(REWRITES.get(type));
+        }
         return new NotVectorizable("it calls " + (call.name.equals("<init>") ? "new " + type : type + "." + call.name));
     }
 }

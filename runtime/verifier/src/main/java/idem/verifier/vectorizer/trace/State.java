@@ -31,10 +31,13 @@ final class State {
     /** @param holder the object's node, or its {@link Symbol.Temporary} */
     record Field(Object holder, FieldName name) implements Place {}
 
+    /** An element of an array that an inner loop changes. It is a variable until that loop has ended. */
+    record Element(Symbol array, Node index, Symbol first) implements Place {}
+
     private final Graph graph;
 
-    /** Those that the iteration has set. */
-    private final Map<Field, Symbol> fields = new LinkedHashMap<>();
+    /** The fields and elements that the iteration has set. */
+    private final Map<Place, Symbol> heap = new LinkedHashMap<>();
 
     Frame<Symbol> frame;
 
@@ -48,7 +51,7 @@ final class State {
 
     State copy() {
         var copy = new State(graph, new Frame<>(frame));
-        copy.fields.putAll(fields);
+        copy.heap.putAll(heap);
         copy.path = path;
         return copy;
     }
@@ -65,7 +68,7 @@ final class State {
     }
 
     List<Place> places() {
-        List<Place> places = new ArrayList<>(fields.keySet());
+        List<Place> places = new ArrayList<>(heap.keySet());
         for (int slot = 0; slot < frame.getLocals(); slot++) {
             places.add(new Local(slot));
         }
@@ -79,7 +82,8 @@ final class State {
         return switch (place) {
             case Local local -> frame.getLocal(local.slot());
             case Operand operand -> frame.getStack(operand.index());
-            case Field field -> Objects.requireNonNullElseGet(fields.get(field), () -> untouched(field));
+            case Element element -> heap.getOrDefault(element, element.first());
+case Field field -> Objects.requireNonNullElseGet(heap.get(field), () -> untouched(field));
         };
     }
 
@@ -87,8 +91,21 @@ final class State {
         switch (place) {
             case Local local -> frame.setLocal(local.slot(), value);
             case Operand operand -> frame.setStack(operand.index(), value);
-            case Field field -> fields.put(field, value);
+            case Field _, Element _ -> heap.put(place, value);
         }
+    }
+
+    List<Element> elements() {
+        return heap.keySet().stream().filter(Element.class::isInstance).map(Element.class::cast).toList();
+    }
+
+    /** {@return the element's value} It is then no longer a variable. */
+    Symbol remove(Element element) {
+        return Objects.requireNonNull(heap.remove(element));
+    }
+
+    void takeHeapOf(State callee) {
+        heap.putAll(callee.heap);
     }
 
     /** Joins states that have come to one instruction, and uses them up. Those that parted last are joined first. */
@@ -112,7 +129,7 @@ final class State {
         Node here = graph.all(path.subList(shared, path.size()));
         Node there = graph.all(other.path.subList(shared, other.path.size()));
         Set<Place> places = new LinkedHashSet<>(places());
-        places.addAll(other.fields.keySet());
+        places.addAll(other.heap.keySet());
         places.forEach(place -> set(place, select(here, get(place), other.get(place))));
         path = path.subList(0, shared);
         narrow(graph.apply(OR, here, there));

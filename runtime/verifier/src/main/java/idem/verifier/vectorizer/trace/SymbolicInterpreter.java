@@ -77,11 +77,7 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
             case Opcodes.GETFIELD -> heap.getField(value, fieldIn(instruction), state, effects);
             case Opcodes.ARRAYLENGTH -> new Computed(Type.INT_TYPE, heap.length(value, state, effects));
             case Opcodes.CHECKCAST -> cast(value, typeIn(instruction));
-            case Opcodes.INSTANCEOF ->
-                new Computed(
-                        Type.INT_TYPE,
-                        graph.apply(
-                                SELECT, isInstance(value, typeIn(instruction)), graph.constant(1), graph.constant(0)));
+            case Opcodes.INSTANCEOF -> walker.arithmetic.zeroOrOne(isInstance(value, typeIn(instruction)));
             case Opcodes.PUTSTATIC -> throw new NotVectorizable("it sets a static field");
             case Opcodes.NEWARRAY, Opcodes.ANEWARRAY -> throw new NotVectorizable("it makes an array");
             case Opcodes.MONITORENTER, Opcodes.MONITOREXIT -> throw new NotVectorizable("it takes a lock");

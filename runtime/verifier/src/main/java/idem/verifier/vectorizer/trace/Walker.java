@@ -98,11 +98,7 @@ final class Walker {
         if (returned == null || !ends.isEmpty()) {
             throw new NotVectorizable(method + " never returns, or jumps into a loop");
         }
-        for (State.Place place : returned.places()) {
-            if (place instanceof State.Field) {
-                caller.set(place, returned.get(place));
-            }
-        }
+        caller.takeHeapOf(returned);
         return returned.frame.pop();
     }
 
@@ -128,6 +124,9 @@ final class Walker {
             boolean entersLoop = flow.isLoopHead(at) && (at != start || region == Region.METHOD);
             for (Edge edge :
                     entersLoop ? InnerLoop.trace(this, flow, at, state, effects) : block(flow, at, state, effects)) {
+                if (!effects.scope().isLoop()) {
+                    heap.storeElements(edge.state(), effects);
+                }
                 if (edge.target() > at && edge.target() <= end) {
                     pending.computeIfAbsent(edge.target(), _ -> new ArrayList<>())
                             .add(edge.state());

@@ -104,6 +104,8 @@ record VectorArithmetic(Routine code) {
             case DOUBLE_TO_INT -> zeroIfNaN(x, truncate(clamp(x, Integer.MIN_VALUE, Integer.MAX_VALUE)));
             case DOUBLE_TO_LONG -> zeroIfNaN(x, doubleToLong(x));
             case DOUBLE_TO_FLOAT -> fromFloats(code.unary(VCVTPD2PS, x));
+            case FLOAT_FROM_BITS -> fromFloats(pack(x, 0));
+            case FLOAT_TO_BITS -> toInt(permute(code.unary(VCVTPD2PS, x), part -> part / 2));
             case FROM_BITS, TO_BITS -> x;
             case EQUAL -> isDouble ? compare(VCMPPD, x, y, EQUAL) : compare(VPCMPEQQ, x, y);
             case LESS -> isDouble ? compare(VCMPPD, x, y, LESS) : compare(VPCMPGTQ, y, x);
@@ -126,6 +128,11 @@ record VectorArithmetic(Routine code) {
     Vector fromFloats(Vector floats) {
         return code.compute(
                 Form.REGISTERS, List.of(floats), at -> code.assembler.vector(VCVTPS2PD, at.result(), 0, at.last()));
+    }
+
+    /** {@return one half of each lane, side by side in the vector's lower half} */
+    Vector pack(Vector words, int half) {
+        return permute(words, part -> part % code.width.lanes() * 2 + half);
     }
 
     /** @param source gives, for each 32-bit part of the result, which part of the vector it is */

@@ -131,7 +131,7 @@ final class VectorArrays {
     void storeNext(Node store, int ahead, Vector value, @Nullable Vector mask) {
         boolean isNarrow = bytesOf(store) < Long.BYTES;
         Vector elements = switch (store.elementType().getSort()) {
-            case Type.INT -> pack(value, 0);
+            case Type.INT -> arithmetic.pack(value, 0);
             case Type.FLOAT -> code.unary(VCVTPD2PS, value);
             default -> value;
         };
@@ -155,7 +155,7 @@ final class VectorArrays {
         } else {
             Opcode masked = isNarrow ? VMASKMOVPS_STORE : VMASKMOVPD_STORE;
             code.effect(
-                    List.of(elements, isNarrow ? pack(mask, 0) : mask),
+                    List.of(elements, isNarrow ? arithmetic.pack(mask, 0) : mask),
                     at -> assembler.vex(masked, bytes, at.register(0), at.register(1), next(store, ahead)));
         }
     }
@@ -192,15 +192,10 @@ final class VectorArrays {
         int below = Long.SIZE - Byte.SIZE * bytesOf(load);
         return switch (load.elementType().getSort()) {
             case Type.LONG, Type.DOUBLE -> words;
-            case Type.FLOAT -> arithmetic.fromFloats(pack(words, 1));
+            case Type.FLOAT -> arithmetic.fromFloats(arithmetic.pack(words, 1));
             case Type.CHAR -> arithmetic.shift(Operation.SHIFT_RIGHT_UNSIGNED, words, below);
             default -> arithmetic.shift(Operation.SHIFT_RIGHT, words, below);
         };
-    }
-
-    /** {@return one half of each lane, side by side in the vector's lower half} */
-    private Vector pack(Vector words, int half) {
-        return arithmetic.permute(words, part -> part % code.width.lanes() * 2 + half);
     }
 
     /** Writes code that finds the address of a contiguous access. */
