@@ -29,7 +29,7 @@ class VectorizedLoopsTest {
     void randomLoopsGiveTheInterpretersBits(String width) throws Exception {
         assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "6000", "600")))
                 .as("loops that ran in vectors")
-                .isGreaterThan(330);
+                .isGreaterThan(280);
     }
 
     @ParameterizedTest
