@@ -2,17 +2,17 @@ package idem.cli;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
-import idem.cli.manifest.HashedInput;
 import idem.cli.manifest.Hashes;
+import idem.cli.manifest.InputHasher;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ProgramMatch;
+import idem.cli.manifest.ResultHashes;
 import idem.cli.manifest.Suspects;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.Table;
 import idem.cluster.ledger.InputHashes;
-import idem.cluster.transport.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
 import idem.verifier.FolderInput;
@@ -28,8 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,13 +69,28 @@ final class VerifyCommand extends Subcommand {
     @Option(names = "--complete", description = "Exit with 1 unless the record is of a run that went on to its end.")
     private boolean mustBeComplete;
 
+    @Option(
+            names = "--signer",
+            paramLabel = "FILE",
+            description = "Exit with 1 unless the manifest is signed by this Ed25519 public key.")
+    private @Nullable Path signer;
+
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
 
     @Override
     public Integer call() {
-        Manifest recorded = manifest.load(results);
+        LoadedManifest file = manifest.load(results);
+        Manifest recorded = file.manifest();
+        if (!checkSignature(file)) {
+            json.print(
+                    "not signed: the run was not repeated",
+                    verdict.put("identity", recorded.identity())
+                            .put("identical", false)
+                            .put("differences", differences));
+            return ExitCode.RUN_FAILED;
+        }
         // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
         List<String> settings = recorded.provenance().settings();
         program.setByDefault(settings);
@@ -110,16 +123,26 @@ final class VerifyCommand extends Subcommand {
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 
+    /** A signature proves nothing without a key that the auditor trusts, so it is then only noted. */
+    private boolean checkSignature(LoadedManifest file) {
+        if (signer == null) {
+            if (Files.exists(file.signature())) {
+                stderr().println("note: " + file.signature() + " is not checked without --signer");
+            }
+            return true;
+        }
+        Optional<String> fault = Signatures.findFault(file, signer);
+        report(fault.stream().toList());
+        verdict.put("signed", fault.isEmpty());
+        return fault.isEmpty();
+    }
+
     private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
-        Map<String, String> published = new TreeMap<>();
-        Outcome outcome = ReferenceProgress.run(
-                new Reference(checked),
-                (name, content) -> published.put(name, Sha256.of(content)),
-                saved.size(),
-                stderr());
+        var published = new ResultHashes();
+        Outcome outcome = ReferenceProgress.run(new Reference(checked), published::add, saved.size(), stderr());
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
         Account repeated = Account.of(outcome);
-        report(Hashes.differences("result", saved, published, "the reference's run"));
+        report(Hashes.differences("result", saved, published.byName(), "the reference's run"));
         List<int[]> senders =
                 checked.objects().stream().map(WiredObject::senders).toList();
         Account account = match.isOtherBuild() ? recorded.wordedLike(repeated) : recorded;
@@ -175,7 +198,8 @@ final class VerifyCommand extends Subcommand {
     /** Returns nothing if another attempt may do better. */
     private Optional<Map<String, String>> tryToPublish(
             Map<String, String> saved, CheckedProgram checked, Duration patience, boolean isLast) {
-        Map<String, String> published = new ConcurrentHashMap<>();
+        var hashes = new ResultHashes();
+        Map<String, String> published = hashes.byName();
         IOException enough = new IOException("no more results are wanted");
         Reference reference = new Reference(checked)
                 .despiteOtherObjects(
@@ -186,9 +210,9 @@ final class VerifyCommand extends Subcommand {
         try {
             var _ = ReferenceProgress.run(
                     reference,
-                    (name, content) -> {
+                    (name, piece, isLastPiece) -> {
                         if (saved.containsKey(name)) {
-                            published.put(name, Sha256.of(content));
+                            hashes.add(name, piece, isLastPiece);
                         }
                         if (published.size() == saved.size()) {
                             throw enough;
@@ -259,6 +283,6 @@ final class VerifyCommand extends Subcommand {
         if (!Files.isDirectory(folder)) {
             throw CommandException.badUsage(folder + " is not a folder; give --out the run's results, or leave it out");
         }
-        return new HashedInput(new FolderInput(folder)).hashes();
+        return InputHasher.hash(new FolderInput(folder));
     }
 }

@@ -259,7 +259,7 @@ class RecoverCommandTest {
         }
         RunListing run = findings.runs().getFirst().listing();
         List<BlobRef> needed = List.of(
-                run.results().getFirst().blob(),
+                run.results().getFirst().firstChunk(),
                 run.stop().outcome(),
                 run.origin().inputs());
         return IntStream.range(0, 25)
@@ -287,7 +287,7 @@ class RecoverCommandTest {
 
     private String identityIn(String name) {
         return Objects.requireNonNull(
-                new ManifestOption().load(folder.resolve(name)).identity());
+                new ManifestOption().load(folder.resolve(name)).manifest().identity());
     }
 
     private Invocation succeed(Object... arguments) {

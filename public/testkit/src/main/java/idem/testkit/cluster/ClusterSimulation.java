@@ -4,6 +4,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.frames.ProgramThread;
@@ -53,9 +54,13 @@ public final class ClusterSimulation {
     private @Nullable Rivals rivals;
 
     ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, long seed) {
+        this(subject, conditions, directUpTo, Fleet.ALL_SERVERS, seed);
+    }
+
+    ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, long seed) {
         this.subject = subject;
         this.seed = seed;
-        world = new World(subject, conditions, directUpTo, new Dice(~seed));
+        world = new World(subject, conditions, directUpTo, fleet, new Dice(~seed));
         client = new Client(world);
         world.history.observe(this::committed);
     }
@@ -82,6 +87,19 @@ public final class ClusterSimulation {
                 simulation.rivals = new Rivals(simulation.world, simulation.client, dice);
             }
             return simulation.finish(faults::areOver);
+        });
+    }
+
+    /** As {@link #run}, on servers and workers in three zones, which come and go as {@link RentedFaults} says. */
+    public static Verdict runRented(Subject subject, int nodes, long seed) {
+        return onOwnThread(() -> {
+            Dice dice = new Dice(seed);
+            Conditions drawn = Conditions.draw(dice);
+            var fleet = new Fleet(dice.pick(List.of(3, 5, 6)), 3);
+            int machines = nodes > 0 ? nodes : fleet.servers() + dice.between(1, 8);
+            int directUpTo = nodes == 0 && dice.oneIn(4) ? 0 : ClusterConfig.USUAL_DIRECT_UP_TO;
+            var simulation = new ClusterSimulation(subject, drawn.on(machines), directUpTo, fleet, seed);
+            return simulation.start() ? simulation.finish(new RentedFaults(simulation)::areOver) : simulation.verdict();
         });
     }
 
@@ -166,10 +184,13 @@ public final class ClusterSimulation {
 
     /** Says whether a client sees every node live as the process that now runs there, and every seat serving. */
     boolean isSettled() {
-        return client.cluster()
-                .filter(status -> status.settled() && status.live().size() == world.servers.size())
-                .filter(status -> status.live().stream().allMatch(this::isRunning))
-                .isPresent();
+        return client.cluster().filter(this::isSettled).isPresent();
+    }
+
+    boolean isSettled(ClusterStatus status) {
+        return status.settled()
+                && status.live().size() == world.servers.size()
+                && status.live().stream().allMatch(this::isRunning);
     }
 
     private boolean isRunning(NodeRecord record) {
@@ -179,7 +200,8 @@ public final class ClusterSimulation {
 
     private boolean isRepaired() {
         return client.results.stream()
-                .allMatch(result -> world.copiesOf(result.blob().sha256()) >= Math.min(3, world.servers.size()));
+                .flatMap(result -> result.chunks().stream())
+                .allMatch(chunk -> world.copiesOf(chunk.sha256()) >= Math.min(3, world.servers.size()));
     }
 
     private boolean areVotersCurrent() {
@@ -193,7 +215,8 @@ public final class ClusterSimulation {
         if (!names(client.results).equals(names(first.state().results()))) {
             world.breach(Promise.P2).accept("the client was told of other results than were saved");
         }
-        client.results.forEach(result -> fetch("the saved result " + result.name(), result.blob()));
+        client.results.forEach(result ->
+                result.chunks().forEach(chunk -> fetch("the saved result " + result.name(), chunk)));
         judge(first);
     }
 
@@ -237,6 +260,9 @@ public final class ClusterSimulation {
                 < seen.runs().size()) {
             world.breach(Promise.P3).accept("one submission made two runs");
         }
+        if (world.history.seats().stream().anyMatch(seat -> world.serverAt(seat.address()).worker)) {
+            world.breach(Promise.P2).accept("a worker was made a voter");
+        }
         if (!(entry.change instanceof Entry.Advance advance)
                 || previous.run(advance.run()).isEmpty()) {
             return;
@@ -249,7 +275,8 @@ public final class ClusterSimulation {
         int quorum = Math.min(3, world.conditions.machines()) / 2 + 1;
         after.results().stream()
                 .skip(before.results().size())
-                .filter(result -> world.timesSynced(result.blob().sha256()) < quorum)
+                .filter(result ->
+                        result.chunks().stream().anyMatch(chunk -> world.timesSynced(chunk.sha256()) < quorum))
                 .forEach(result -> world.breach(Promise.P2)
                         .accept(result.name() + " counts as saved, but has not been synced on a quorum"));
     }
@@ -262,8 +289,11 @@ public final class ClusterSimulation {
                         : "changes of voters";
             case Entry.Suspect _ -> "verdicts";
             case Entry.Revive _ -> "revivals";
+            case Entry.Forget _ -> "nodes forgotten";
             case Entry.Move _ -> "repairs";
+            case Entry.Advance(long _, RunCommand.SecureFallback _) -> "fallbacks secured";
             case Entry.Trim _ -> "trims";
+            case Entry.Advance(long _, RunCommand.Keep _) -> "records of chunks";
             case Entry.Advance(long _, RunCommand.Reassign reassign) ->
                 "reassignments: "
                         + reassign.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');

@@ -3,15 +3,17 @@ package idem.cluster.ledger;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.SavedResult;
+import idem.engine.run.Fallback;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -42,6 +44,8 @@ public record Ledger(
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
     static final int TRACES_KEPT = 16;
 
+    private static final int INPUTS_KEPT = 2;
+
     public Ledger apply(Entry entry) {
         long next = version + 1;
         return switch (entry) {
@@ -50,6 +54,8 @@ public record Ledger(
             case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), NodeState.LIVE, NodeState.SUSPECTED, next));
             case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
+            case Entry.Leave leave -> with(roster.leave(leave.node(), next));
+            case Entry.Forget gone -> with(roster.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
@@ -113,17 +119,25 @@ public record Ledger(
         return blobs.values().stream().map(this::locate).toList();
     }
 
-    /** Lists the blobs of the running runs' committed checkpoints, each once. */
+    /** Lists the blobs of the running runs' committed checkpoints and fallbacks, each once. */
     public List<BlobRef> layers() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         running().stream()
-                .flatMap(run -> run.state().course().shards().stream())
-                .flatMap(shard -> shard.checkpoint().stream())
+                .flatMap(run -> run.state().course().layersInUse())
                 .filter(layer -> !layer.isInitial())
                 .map(Layer::blob)
                 .distinct()
                 .forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
         return List.copyOf(blobs.values());
+    }
+
+    /** Returns the hashes of those {@link #layers} that the servers must have. */
+    public Set<String> fallbackLayers() {
+        return running().stream()
+                .flatMap(run -> run.state().course().fallbacks().stream())
+                .flatMap(Fallback::blobs)
+                .map(BlobRef::sha256)
+                .collect(Collectors.toSet());
     }
 
     /** Returns every holder that {@link #durableBlobs} lists for some content, since repair relies on any of them. */
@@ -136,8 +150,9 @@ public record Ledger(
     }
 
     private Stream<BlobRef> namedBlobs() {
-        Stream<BlobRef> results =
-                runs.stream().flatMap(run -> run.state().results().stream()).map(SavedResult::blob);
+        Stream<BlobRef> results = runs.stream()
+                .flatMap(run -> run.state().results().stream())
+                .flatMap(result -> result.chunks().stream());
         return Stream.concat(results, runs.stream().flatMap(RunRecord::blobs));
     }
 
@@ -213,7 +228,23 @@ public record Ledger(
 
     private Ledger advancedTo(RunRecord advanced) {
         Ledger next = with(advanced);
-        return advanced.isRunning() ? next : next.withoutUnwantedMoves().withoutOldTraces(advanced.id());
+        return advanced.isRunning()
+                ? next
+                : next.withoutOldInput(advanced.id()).withoutUnwantedMoves().withoutOldTraces(advanced.id());
+    }
+
+    /** The input of the latest runs to have stopped stays, so that a run with much the same need not send it again. */
+    private Ledger withoutOldInput(long justStopped) {
+        Set<Long> old = runs.reversed().stream()
+                .filter(run -> !run.isRunning() && !run.state().input().isEmpty())
+                .map(RunRecord::id)
+                .sorted(Comparator.comparing(id -> id != justStopped))
+                .skip(INPUTS_KEPT)
+                .collect(Collectors.toSet());
+        List<RunRecord> next = runs.stream()
+                .map(run -> old.contains(run.id()) ? run.with(run.state().withInput(List.of())) : run)
+                .toList();
+        return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }
 
     private Ledger withoutOldTraces(long justStopped) {

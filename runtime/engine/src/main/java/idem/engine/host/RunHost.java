@@ -12,6 +12,7 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
 import idem.engine.ports.Threads;
+import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -165,6 +166,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     public void receive(int fromNode, byte[] packet) {
+        receive(fromNode, packet, Transit.NONE);
+    }
+
+    /** Takes a packet whose way the network has timed. */
+    public void receive(int fromNode, byte[] packet, Transit transit) {
         unreachablePeers.heard(fromNode);
         if (fromNode != node) {
             contention.packetCame();
@@ -176,7 +182,7 @@ public final class RunHost implements AutoCloseable {
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
-            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet);
+            case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet, transit);
         }
     }
 
@@ -319,6 +325,8 @@ public final class RunHost implements AutoCloseable {
                 runners.tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
             case Direction.StoreAgain again ->
                 runners.tell(again.shard(), again.incarnation(), shard -> shard.storeAgain(again.blobs()));
+            case Direction.ChunksKept kept ->
+                runners.tell(kept.shard(), kept.incarnation(), shard -> shard.kept(kept.chunks()));
             case Direction.Saved saved ->
                 runners.tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
             case Direction.Withheld withheld -> {
@@ -356,7 +364,10 @@ public final class RunHost implements AutoCloseable {
                 lifecycle.spend(Math.max(epoch, ownership.epoch()));
             }
         } else if (view.standing().isAfter(ownership.standing())) {
-            adoptOrGiveUp(() -> adopter.adopt(view));
+            adoptOrGiveUp(() -> {
+                network.dedicate(view.dedicated());
+                adopter.adopt(view);
+            });
         } else {
             // A new coordinator begins by telling every host what it probably knows.
             reporter.doubt();
@@ -442,7 +453,7 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
-                if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.size())) {
+                if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
                     report();
                 }
             }
@@ -460,6 +471,7 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void fail(String why, Throwable cause) {
+            var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {

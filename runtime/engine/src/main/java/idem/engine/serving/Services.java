@@ -6,6 +6,7 @@ import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
 import idem.api.spi.Activity;
+import idem.api.spi.InputReader;
 import idem.api.spi.Misuse;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
@@ -15,14 +16,13 @@ import idem.engine.channels.Channel;
 import idem.engine.channels.Outbox;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
-import idem.engine.futures.FutureName;
 import idem.engine.protocol.Ordinal;
+import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredPublisher;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,11 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** What program code can ask of the engine, on behalf of whichever of a shard's objects is running. */
 public final class Services extends Activity {
     private static final long PUBLICATION = -3;
+    private static final long APPENDING = -5;
 
     private final Population population;
     private final TaskQueue tasks;
     private final ResultSink results;
     private @Nullable ActiveObject running;
+    private @Nullable WordList spareWords;
 
     /** Why the code that is running has just suspended. */
     Suspended.Reason reason = Suspended.Reason.PAUSE;
@@ -50,7 +52,14 @@ public final class Services extends Activity {
 
     /** Takes what objects publish. */
     public interface ResultSink {
-        void add(String name, byte[] content, Ordinal ordinal);
+
+        void append(long object, String name, byte[] piece);
+
+        /** Takes a result that has been published. */
+        void add(String name, byte[] lastPiece, Ordinal ordinal);
+
+        /** Says whether objects must wait for some of that to be stored. */
+        boolean isCrowded();
     }
 
     /** Serves a request that is already queued on top of the one that asks for it, which saves suspending that. */
@@ -65,6 +74,12 @@ public final class Services extends Activity {
         public void publish(String name, byte[] content) {
             wired.requirePublishable(name);
             services.publish(name, content.clone());
+        }
+
+        @Override
+        public void append(String name, byte[] piece) {
+            wired.requirePublishable(name);
+            services.append(name, piece.clone());
         }
 
         @Override
@@ -136,19 +151,22 @@ public final class Services extends Activity {
     @Override
     public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
         ActiveObject caller = running();
-        WordList words = encode(argument);
+        // Writing a collection can run the program's code, and so start another task.
+        WordList words = spareWords == null ? new WordList() : spareWords;
+        spareWords = null;
+        write(argument, words);
         if (!words.futures().isEmpty()) {
             throw Misuse.futureForTask();
         }
-        Cell future = tasks.start(
-                new FutureName(caller.id, caller.futures++),
-                function.getClass(),
-                Arrays.copyOf(words.array(), words.size()));
-        if (tasks.isCrowded()) {
-            caller.interrupted = true;
-            ContinuationContext.current().pollSoon();
-        }
+        OwnTask future = tasks.start(caller.id, caller.futures++, function.getClass(), words.take());
+        spareWords = words;
+        pauseSoonIf(tasks.isCrowded());
         return future;
+    }
+
+    @Override
+    public InputReader input() {
+        return population.program().input();
     }
 
     @Override
@@ -176,6 +194,12 @@ public final class Services extends Activity {
     public void await(Cell future) {
         ContinuationContext.current().suspend();
         running().awaitedFuture = future;
+    }
+
+    /** Suspends the running object until one of its tasks has finished. */
+    public void await(OwnTask task) {
+        ContinuationContext.current().suspend();
+        running().awaitedTask = task;
     }
 
     /** Names the object that ran last, if any has. */
@@ -211,6 +235,11 @@ public final class Services extends Activity {
 
     WordList encode(@Nullable Object value) {
         var words = new WordList();
+        write(value, words);
+        return words;
+    }
+
+    private void write(@Nullable Object value, WordList words) {
         ContinuationContext strand = ContinuationContext.current();
         strand.pin();
         try {
@@ -218,7 +247,6 @@ public final class Services extends Activity {
         } finally {
             strand.unpin();
         }
-        return words;
     }
 
     /** Finds the ordinals of the shard's latest results, which are given in the order published. */
@@ -253,9 +281,33 @@ public final class Services extends Activity {
         if (!object.publishes(name)) {
             throw Misuse.alreadyPublished(name);
         }
-        WordList words = encode(name);
-        population.program().values().write(content, words);
-        object.history = Fold.words(Fold.of(object.history, PUBLICATION), words.array(), 0, words.size());
+        addToHistory(PUBLICATION, name, content);
         results.add(name, content, ordinal(object, 0));
+        pauseSoonIf(results.isCrowded());
+    }
+
+    private void append(String name, byte[] piece) {
+        ActiveObject object = running();
+        population.program().rules().requireOwn(object.id, name);
+        if (object.published != null && object.published.contains(name)) {
+            throw Misuse.alreadyPublished(name);
+        }
+        addToHistory(APPENDING, name, piece);
+        results.append(object.id, name, piece);
+        pauseSoonIf(results.isCrowded());
+    }
+
+    private void addToHistory(long event, String name, byte[] bytes) {
+        ActiveObject object = running();
+        WordList words = encode(name);
+        population.program().values().write(bytes, words);
+        object.history = Fold.words(Fold.of(object.history, event), words.array(), 0, words.size());
+    }
+
+    private void pauseSoonIf(boolean isCrowded) {
+        if (isCrowded) {
+            running().interrupted = true;
+            ContinuationContext.current().pollSoon();
+        }
     }
 }

@@ -2,7 +2,6 @@ package idem.engine.shard;
 
 import static java.util.function.Predicate.not;
 
-import idem.engine.channels.ChannelTableImage;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.DeferredValues;
@@ -52,8 +51,11 @@ final class ShardImage {
         return in;
     }
 
-    void commit(int epoch) {
-        participants.reversed().forEach(participant -> participant.commit(epoch));
+    /** A {@code partial} commit lacks some shards' pins, so no future is forgotten on its strength. */
+    void commit(int epoch, boolean partial) {
+        participants.reversed().stream()
+                .filter(participant -> !(partial && participant instanceof FuturesPart))
+                .forEach(participant -> participant.commit(epoch));
     }
 
     /** The objects, with their queues and their tasks. */
@@ -61,7 +63,7 @@ final class ShardImage {
         @Override
         public void write(Draft draft) {
             parts.sends.write(draft.out);
-            ChannelTableImage.write(parts.post, draft.held, draft.out);
+            parts.post.write(draft.held, draft.out);
             PopulationImage.write(parts.population, parts.services, draft.held, draft.out);
             TaskImage.write(parts.tasks, draft.held.producers(), draft.out);
         }
@@ -69,7 +71,7 @@ final class ShardImage {
         @Override
         public void read(ImageReader in, List<byte[]> deferred) {
             parts.sends.read(parts.links, in);
-            ChannelTableImage.read(parts.post, in);
+            parts.post.read(in);
             PopulationImage.read(parts.population, parts.services, in);
             TaskImage.read(parts.tasks, parts.world.program(), in);
         }

@@ -19,6 +19,7 @@ import idem.engine.serving.Population;
 import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
 import idem.engine.snapshot.Paging;
+import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;
@@ -100,10 +101,12 @@ final class ShardParts {
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
                 futures,
+                this::awaitTask,
                 population::taskThrew,
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
-        services = new Services(population, tasks, results::add);
+        futures.sightings().beforeHearing(tasks::nameAll);
+        services = new Services(population, tasks, results);
         stalls = new StallFinder(index, population, this::passOn);
     }
 
@@ -119,6 +122,11 @@ final class ShardParts {
         return population.awake() > 0;
     }
 
+    /** Says whether its objects must wait for some of their tasks to finish, or for chunks of their results to be stored. */
+    boolean isCrowded() {
+        return tasks.isCrowded() || results.isCrowded();
+    }
+
     private @Nullable Traced latestObject() {
         return services.traced();
     }
@@ -129,6 +137,10 @@ final class ShardParts {
 
     private void await(Cell future) {
         services.await(future);
+    }
+
+    private void awaitTask(OwnTask task) {
+        services.await(task);
     }
 
     void leaveIfDismissed() {

@@ -21,7 +21,7 @@ final class StreamWriter extends ValueWriter {
         chunks = new ChunkWriter(previous);
     }
 
-    /** Writes part of a primitive array, which must not change before {@link #finish}. */
+    /** Writes part of a primitive array, which must not change before {@link ImageWriter#finish}. */
     void writeArray(Object array, long fromBytes, long lengthBytes) {
         if (lengthBytes >= LARGE_BYTES) {
             chunks.addArray(array, fromBytes, lengthBytes);
@@ -48,11 +48,12 @@ final class StreamWriter extends ValueWriter {
         chunks.expectHeap(bytes);
     }
 
-    Image finish() {
+    /** Ends the stream's chunk here, and returns the collector, which then has all that was written. */
+    ChunkWriter flush() {
         while (used > 0) {
             cut();
         }
-        return chunks.finish();
+        return chunks;
     }
 
     @Override

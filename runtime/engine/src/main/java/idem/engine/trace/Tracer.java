@@ -2,6 +2,9 @@ package idem.engine.trace;
 
 import static idem.engine.trace.RunClock.NS_PER_US;
 
+import idem.engine.ports.Transit;
+import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +21,17 @@ public final class Tracer {
     private final TimeSheet sheet;
     private final Cause born;
 
+    /**
+     * By slot, what last woke each object, or null if it has not had to wait since the shard was born. In a field of the object, each
+     * would dirty a card of its own for the garbage collector.
+     */
+    private @Nullable Cause[] causes = {};
+
     /** What is being taken in, if it has a chain. It becomes a cause only if it wakes somebody. */
     private @Nullable Arrival arrival;
 
     private @Nullable Cause arrived;
+    private Transit transit = Transit.NONE;
 
     /** Makes a tracer for a shard that is about to be built. {@code latest} gives the object that runs or ran last. */
     public Tracer(NodeTrace node, Naming naming, ShardOrigin birth, Supplier<@Nullable Traced> latest) {
@@ -57,6 +67,11 @@ public final class Tracer {
         begin(sheet.doing(), nowNs);
     }
 
+    /** Hears how the batch that is about to be taken in has travelled. */
+    public void expect(Transit next) {
+        transit = next;
+    }
+
     /** Puts whatever is woken from now until {@link #tookIn} down to an arrival. */
     public void takeIn(Arrival next) {
         arrival = next.chain().length == 0 ? null : next;
@@ -68,11 +83,10 @@ public final class Tracer {
     }
 
     /** Hears that what an object waited for has come. */
-    @SuppressWarnings("ReferenceEquality") // Storing the same cause again would give the garbage collector work.
     public void woke(Traced object) {
         Cause now = current();
-        if (now != null && now != object.cause) {
-            object.cause = now;
+        if (now != null) {
+            setCause(object, now);
             now.waiter = now.waiter == null ? object : now.waiter;
         }
     }
@@ -84,6 +98,7 @@ public final class Tracer {
         }
         if (arrived == null && arrival != null) {
             arrived = new Cause(sheet, arrival);
+            arrived.transit = transit;
         }
         return arrived;
     }
@@ -106,20 +121,30 @@ public final class Tracer {
         Traced publisher = latest.get();
         Chain chain = untilNow(causeOf(publisher));
         if (publisher != null) {
-            publisher.cause = new Cause(sheet, null);
-            publisher.cause.waiter = publisher;
-            publisher.cause.chain = new Chain(WaitKind.UNTRACED, Span.NO_NODE, chain.endUs());
+            var next = new Cause(sheet, null);
+            next.waiter = publisher;
+            next.chain = new Chain(WaitKind.UNTRACED, Span.NO_NODE, chain.endUs());
+            setCause(publisher, next);
         }
         return chain.endAt(name, naming);
     }
 
     private Cause causeOf(@Nullable Traced object) {
-        return object == null || object.cause == null ? born : object.cause;
+        Cause cause = object == null || object.slot() >= causes.length ? null : causes[object.slot()];
+        return cause == null ? born : cause;
+    }
+
+    private void setCause(Traced object, Cause cause) {
+        int slot = object.slot();
+        if (slot >= causes.length) {
+            causes = Arrays.copyOf(causes, 2 * slot + 1);
+        }
+        causes[slot] = cause;
     }
 
     private Chain untilNow(Cause cause) {
         if (cause.chain == null && cause.arrival != null) {
-            cause.chain = follow(cause.arrival, cause.sinceNs, cause.waiter);
+            cause.chain = follow(cause.arrival, cause.transit, cause.sinceNs, cause.waiter);
         }
         Chain chain;
         if (cause.chain == null) {
@@ -147,7 +172,7 @@ public final class Tracer {
     }
 
     /** Extends the chain that came until it was taken in. Returns null if it is older than this shard. */
-    private @Nullable Chain follow(Arrival came, long takenNs, @Nullable Traced waiter) {
+    private @Nullable Chain follow(Arrival came, Transit stages, long takenNs, @Nullable Traced waiter) {
         Chain chain = Chain.decode(came.chain());
         // It may have come while earlier events were being taken in, whose time is on the sheet already.
         long arrivedNs = takenNs - Math.max(0, takenNs - came.arrivedNs());
@@ -162,12 +187,26 @@ public final class Tracer {
             chain = new Chain(WaitKind.FAILOVER, from, arrivedUs);
         }
         chain.addHop(WaitKind.SENDING, from, node.node, Math.min(came.sentUs(), arrivedUs) - chain.endUs());
-        long lingerUs = Math.min(HOPS * came.lingerNs() / NS_PER_US, arrivedUs - chain.endUs());
-        chain.addHop(WaitKind.LINGER, from, node.node, lingerUs);
+        if (came.fromNode() != Span.NO_NODE) {
+            addStages(chain, from, came.lingerNs(), stages, arrivedUs);
+        }
         chain.addHop(WaitKind.NETWORK, from, node.node, arrivedUs - chain.endUs());
         long checkpointNs = node.checkpointNsIn(arrivedNs, takenNs);
         sheet.addWait(WaitKind.CHECKPOINT, checkpointNs / NS_PER_US, waiter, chain);
         sheet.addWait(WaitKind.CORE, clock.toUs(takenNs) - chain.endUs(), waiter, chain);
         return chain;
+    }
+
+    /** Adds a batch's way but for its last leg. One that may linger waits in queues by design, so its stages are not told apart. */
+    private void addStages(Chain chain, int from, long lingerNs, Transit stages, long arrivedUs) {
+        ObjLongConsumer<WaitKind> add =
+                (kind, lengthUs) -> chain.addHop(kind, from, node.node, Math.min(lengthUs, arrivedUs - chain.endUs()));
+        if (lingerNs > 0) {
+            add.accept(WaitKind.LINGER, HOPS * lingerNs / NS_PER_US);
+        } else {
+            add.accept(WaitKind.QUEUED, stages.queuedUs());
+            add.accept(WaitKind.APPROACH, stages.approachUs());
+            add.accept(WaitKind.FORWARDING, stages.forwardingUs());
+        }
     }
 }

@@ -13,6 +13,7 @@ import idem.cluster.transport.RunTag;
 import idem.cluster.transport.Transport;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.Transit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -90,16 +92,16 @@ final class Hosts implements AutoCloseable {
         for (Early packet : waiting) {
             if (hostOf(packet.label().run()) != null
                     || RunTag.numberIn(packet.label().run()) > view.lastRun()) {
-                receive(packet.label(), packet.packet());
+                receive(packet.label(), packet.packet(), Transit.NONE);
             }
         }
     }
 
-    void receive(Label label, byte[] packet) {
+    void receive(Label label, byte[] packet, Transit transit) {
         if (label.toNode() == node) {
             Hosted hosted = hostOf(label.run());
             if (hosted != null) {
-                hosted.host().receive(label.fromNode(), packet);
+                hosted.host().receive(label.fromNode(), packet, transit);
                 if (hosted.host().isSpent()) {
                     renew(label.run(), hosted);
                 }
@@ -149,7 +151,7 @@ final class Hosts implements AutoCloseable {
     /** A run's first packets can outrun the news that it has begun. Those of a run that was queued wait for one view. */
     private synchronized void receiveEarly(Label label, byte[] packet) {
         if (hostOf(label.run()) != null) {
-            receive(label, packet);
+            receive(label, packet, Transit.NONE);
         } else if (!stoppedTags.contains(label.run()) && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
             early.add(new Early(label, packet));
             earlyBytes += packet.length;
@@ -195,5 +197,6 @@ final class Hosts implements AutoCloseable {
         Hosted hosted = tagged.hosted();
         hosted.host().close();
         hosted.release().run();
+        transport.dedicate(tagged.tag(), Set.of());
     }
 }

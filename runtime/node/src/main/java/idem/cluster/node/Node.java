@@ -6,6 +6,7 @@ import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.input.NodeInput;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.logs.NodeLogs;
 import idem.cluster.membership.Membership;
@@ -28,8 +29,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
-import idem.engine.plan.LoadedProgram;
-import idem.engine.plan.SecondCheck;
+import idem.engine.plan.ProgramCache;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
 
+    private final ProgramCache programs = new ProgramCache();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -61,7 +62,9 @@ public final class Node implements AutoCloseable {
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
+    private final CheckQueue checks;
     private final NodeLogs logs;
+    private final NodeInput input;
 
     private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
@@ -72,11 +75,16 @@ public final class Node implements AutoCloseable {
      * prepared and started. Nothing else begins a history, and a folder that has been used is left as it is.
      */
     public static void format(ClusterConfig config, Address address, Path data) throws IOException {
-        try (DataFolder folder = new DataFolder(data, config)) {
+        format(new NodeSettings(config, address, address.host(), data, 1, false, false));
+    }
+
+    /** As {@link #format(ClusterConfig, Address, Path)}, for a node that may have a folder for its state. */
+    public static void format(NodeSettings settings) throws IOException {
+        ClusterConfig config = settings.config();
+        Address address = settings.address();
+        try (DataFolder folder = new DataFolder(settings.data(), config)) {
             if (folder.identity().history() == 0 && folder.era().equals(ClusterGeneration.FIRST)) {
-                new ReconfigurationMarkerFile(
-                                NodeSettings.clusterFolder(config, data), address, ClusterGeneration.FIRST)
-                        .delete();
+                new ReconfigurationMarkerFile(settings.stateFolder(), address, ClusterGeneration.FIRST).delete();
                 new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, address, ClusterGeneration.FIRST)
                         .delete();
                 VoterFolders.format(folder.control(), config, address);
@@ -90,10 +98,11 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
+            ClusterGeneration noted = ClusterNotes.latestEra(settings);
             // The disk missed that recovery, or has been restored from before it.
-            if (settings.config().era().isAfter(data.era())) {
+            if (noted.isAfter(data.era())) {
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
-                data.enter(settings.config().era());
+                data.enter(noted);
             }
             int threads = Math.clamp(settings.cores() / 4, 1, 8);
             transport = Transport.listen(
@@ -127,8 +136,10 @@ public final class Node implements AutoCloseable {
                 data.identity().folder(),
                 settings.address(),
                 settings.machine(),
-                settings.cores());
-        Path apart = NodeSettings.clusterFolder(settings.config(), settings.data());
+                settings.cores(),
+                settings.worker(),
+                settings.zone());
+        Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
         var memo = new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.era());
@@ -142,6 +153,11 @@ public final class Node implements AutoCloseable {
                 new Calls(transport),
                 transport.loop(),
                 System::currentTimeMillis);
+        input = new NodeInput(
+                data.openInputCache(Runtime.getRuntime().maxMemory() / 32),
+                transport,
+                member.membership().directory()::live,
+                workers::block);
         watchdog = new Watchdog(
                 settings,
                 data,
@@ -151,6 +167,7 @@ public final class Node implements AutoCloseable {
                 member::caughtUp,
                 workers.suspects(),
                 System::nanoTime);
+        checks = new CheckQueue(settings.ownsProcess());
         warmUp = new WarmUp(settings.config(), member, this::newHost);
 
         transport.addListener(machine);
@@ -162,6 +179,10 @@ public final class Node implements AutoCloseable {
     /** Completes, with the reason, if the cluster turns this node away for good. Its process should then stop. */
     public CompletableFuture<String> refusal() {
         return member.refusal();
+    }
+
+    CompletableFuture<Void> leave(Duration grace) {
+        return member.membership().leave(grace);
     }
 
     Optional<String> whyNotReady() {
@@ -203,11 +224,13 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         warmUp.close();
+        checks.close();
         watchdog.close();
         transport.close();
         member.close();
 
         workers.close();
+        input.close();
         data.close();
     }
 
@@ -216,6 +239,7 @@ public final class Node implements AutoCloseable {
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         Consumer<LogMessage> log = logs.sinkOf(run);
+        NodeInput.Session files = input.open(blobs);
         RunHost host = new RunHost(
                 node,
                 plan,
@@ -225,7 +249,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> new LoadedProgram(code, log));
+                code -> programs.load(code, log, files::readerOf));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -236,14 +260,17 @@ public final class Node implements AutoCloseable {
                 share,
                 host::tick,
                 new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
-        return new Machine.Hosted(host, () -> workers.forget(run, share));
+        return new Machine.Hosted(host, () -> {
+            files.close();
+            workers.forget(run, share);
+        });
     }
 
     private Reply inspect(List<Long> runs) {
         return new Reply.Inspected(
                 metrics(),
                 member.hosts().map(hosts -> hosts.inspect(runs)).orElse(Map.of()),
-                member.shortage().orElse(""));
+                member.shortage().or(input::longWait).orElse(""));
     }
 
     private Reply inventory(ResultIndex index) {
@@ -266,6 +293,7 @@ public final class Node implements AutoCloseable {
 
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
+        counters.putAll(input.counters());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
@@ -277,8 +305,7 @@ public final class Node implements AutoCloseable {
     private final class RealMachine implements Machine, LinkListener {
         private final VoterDisk seats;
         private final ResultIndex index;
-        private final ClusterNotes notes = new ClusterNotes(settings.config(), transport.loop());
-        private final Object checking = new Object();
+        private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
 
         RealMachine(VoterDisk seats) throws IOException {
             index = data.openIndex();
@@ -343,17 +370,12 @@ public final class Node implements AutoCloseable {
             return data.openBlobs(System::nanoTime);
         }
 
-        /** One at a time, since each may need much memory. */
         @Override
         public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
             return Tasks.call(
                     () -> {
-                        synchronized (checking) {
-                            warmUp.close();
-                            return settings.ownsProcess()
-                                    ? CheckProcess.objectionTo(plan, originals)
-                                    : SecondCheck.objectionTo(plan, originals);
-                        }
+                        warmUp.close();
+                        return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
         }
@@ -373,6 +395,12 @@ public final class Node implements AutoCloseable {
                 case Request.KeepLog copies ->
                     transport.loop().offload(() -> {
                         logs.keep(copies);
+                        return new Reply.Done();
+                    });
+                case Request.BeginCheck code ->
+                    transport.loop().offload(() -> {
+                        warmUp.close();
+                        checks.begin(code.originals());
                         return new Reply.Done();
                     });
                 case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
