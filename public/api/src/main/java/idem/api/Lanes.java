@@ -22,7 +22,7 @@ public final class Lanes {
      *   <li>compute with any primitive type, and with nearly all of {@code Math}, but not divide longs;
      *   <li>branch, loop, throw, and call methods that keep to the same rules;
      *   <li>read fields, and look up numbers in arrays that it does not change;
-     *   <li>read and write {@code array[lane]} in arrays of ints, longs, floats and doubles, but not write in a loop.
+     *   <li>read and write {@code array[lane]} in arrays of ints, longs, floats and doubles.
      * </ul>
      */
     public static void forEach(int count, IntConsumer kernel) {

@@ -1,5 +1,6 @@
 package idem.corpus;
 
+import idem.api.Idem;
 import idem.api.Lanes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +125,46 @@ public final class Kernels {
                 values[lane] = values[lane] > 0 ? StrictMath.exp(values[lane]) : StrictMath.copySign(1, values[lane]);
             });
             return Arrays.toString(values) + Arrays.toString(bits);
+        }
+    }
+
+    /** Each would let a kernel change what is shared, or number objects otherwise, if it were compiled carelessly. */
+    public static final class PlainLoopsOverWhatIsShared extends Scenario {
+        private static final double[] CURVE = doubles(new Random(2), 300);
+
+        private static final class Draw {
+            final double value;
+
+            Draw(long seed) {
+                value = StrictMath.log((double) (mix(seed + 1) >>> 1));
+            }
+        }
+
+        private static double[] smoothed(double[] received) {
+            for (int i = 0; i < received.length; i++) {
+                received[i] = StrictMath.exp(Math.min(Math.abs(i - 9), 5)) + received[i];
+            }
+            return received;
+        }
+
+        @Override
+        public Object compute() {
+            double[] first = Idem.task(PlainLoopsOverWhatIsShared::smoothed, CURVE).get();
+            double[] second = smoothed(CURVE.clone());
+            double sum = 0;
+            for (int i = 0; i < CURVE.length; i++) {
+                sum += CURVE[i] > 0 ? new Draw(i).value : 1;
+            }
+            List<Integer> distinctHashes = new ArrayList<>();
+            for (int round = 0; round < 2; round++) {
+                int distinct = 0;
+                for (int i = 0; i < CURVE.length; i++) {
+                    var draw = new Draw(i);
+                    distinct += (draw.hashCode() != new Draw(i).hashCode() && draw.value > 42) ? 1 : 0;
+                }
+                distinctHashes.add(pause(distinct));
+            }
+            return List.of(sum, distinctHashes, Arrays.equals(first, second), Arrays.hashCode(first), Arrays.hashCode(CURVE));
         }
     }
 

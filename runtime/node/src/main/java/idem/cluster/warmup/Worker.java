@@ -56,10 +56,13 @@ public interface Worker {
             sum.mark(round.nextKey());
         }
 
+        /** With Newton's steps inside it, this loop soon gets a kernel, and so the loop compiler is loaded too. */
         private static double[] roots(double[] amounts) {
             double[] roots = new double[amounts.length];
             for (int i = 0; i < roots.length; i++) {
-                roots[i] = Math.sqrt(amounts[i]);
+                double root = 1;
+for (int step = 0; step < 3; step++) { root = (root + amounts[i] / root) / 2; }
+roots[i] = root;
             }
             return roots;
         }
