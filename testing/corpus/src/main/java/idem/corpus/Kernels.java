@@ -149,7 +149,8 @@ public final class Kernels {
 
         @Override
         public Object compute() {
-            double[] first = Idem.task(PlainLoopsOverWhatIsShared::smoothed, CURVE).get();
+            double[] first =
+                    Idem.task(PlainLoopsOverWhatIsShared::smoothed, CURVE).get();
             double[] second = smoothed(CURVE.clone());
             double sum = 0;
             for (int i = 0; i < CURVE.length; i++) {
@@ -164,7 +165,8 @@ public final class Kernels {
                 }
                 distinctHashes.add(pause(distinct));
             }
-            return List.of(sum, distinctHashes, Arrays.equals(first, second), Arrays.hashCode(first), Arrays.hashCode(CURVE));
+            return List.of(
+                    sum, distinctHashes, Arrays.equals(first, second), Arrays.hashCode(first), Arrays.hashCode(CURVE));
         }
     }
 

@@ -212,10 +212,10 @@ final class RealThreads {
                 TimeUnit.DAYS,
                 new LinkedBlockingQueue<>(),
                 task -> {
-var worker = new ProgramThread(task, "worker");
-worker.allowKernels();
-return worker;
-},
+                    var worker = new ProgramThread(task, "worker");
+                    worker.allowKernels();
+                    return worker;
+                },
                 new ThreadPoolExecutor.DiscardPolicy());
         final ScheduledThreadPoolExecutor wire =
                 new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());

@@ -61,8 +61,10 @@ public interface Worker {
             double[] roots = new double[amounts.length];
             for (int i = 0; i < roots.length; i++) {
                 double root = 1;
-for (int step = 0; step < 3; step++) { root = (root + amounts[i] / root) / 2; }
-roots[i] = root;
+                for (int step = 0; step < 3; step++) {
+                    root = (root + amounts[i] / root) / 2;
+                }
+                roots[i] = root;
             }
             return roots;
         }

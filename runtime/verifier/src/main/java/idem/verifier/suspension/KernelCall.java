@@ -1,6 +1,5 @@
 package idem.verifier.suspension;
 
-
 import idem.verifier.runtime.kernel.Kernel;
 import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.vectorizer.driver.KernelWriter;

@@ -4,8 +4,8 @@ import idem.verifier.classes.Method;
 import idem.verifier.vectorizer.LoopVerdict;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.vectorizer.LoopVerdict.Vectorized;
-import idem.verifier.vectorizer.trace.Methods;
 import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.trace.Methods;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -84,7 +84,10 @@ final class VectorizedLoops {
             AbstractInsnNode head = Instructions.executable(back.label);
             List<AbstractInsnNode> range = loops.rangeOf(back);
             LoopVerdict verdict = judge.apply(back.label);
-            if (verdict instanceof Vectorized(LoopPlan plan) && polls.contains(head) && range.isEmpty() && plan.cost() < LEAST_COST_OF_UNCOUNTED) {
+            if (verdict instanceof Vectorized(LoopPlan plan)
+                    && polls.contains(head)
+                    && range.isEmpty()
+                    && plan.cost() < LEAST_COST_OF_UNCOUNTED) {
                 verdict = new Scalar("its iterations are short, and it is not of the form for (int i = a; i < b; i++)");
             }
             report.add(new LoopReport(named.toString(), named.location(head), verdict));

@@ -167,7 +167,8 @@ public final class KernelWriter {
 
     /** Blocks that may be wasted grow with the iterations that have not been. */
     private void planBlock() {
-        boolean hasColumns = plan.stages().size() > 1 || !plan.stages().getFirst().outputs().isEmpty();
+        boolean hasColumns =
+                plan.stages().size() > 1 || !plan.stages().getFirst().outputs().isEmpty();
         int longest = hasColumns ? Layout.BLOCK : mostIterations();
         code.loadLocal(taken);
         code.push(plan.isSpeculative() ? FIRST_SPECULATIVE_BLOCK : longest);

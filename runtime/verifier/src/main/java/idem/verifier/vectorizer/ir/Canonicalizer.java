@@ -64,7 +64,8 @@ public final class Canonicalizer {
         }
         close(traced.nodes());
         traced.where(node -> node.isCarried() || node.isStore()).forEach(root -> roots.add(copyOf(root)));
-        for (Node variable : traced.where(Node::isCarried).stream().map(this::copyOf).toList()) {
+        for (Node variable :
+                traced.where(Node::isCarried).stream().map(this::copyOf).toList()) {
             Congruences.stepOf(variable, LoopBody.of(roots), graph).ifPresent(variable::replaceNext);
             findSum(variable);
         }

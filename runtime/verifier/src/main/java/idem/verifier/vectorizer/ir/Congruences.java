@@ -50,16 +50,23 @@ final class Congruences {
             unmasked.add(at.operand(0));
         }
         // Lanes don't mask the variable, since its first value may not be masked. So nothing may see its high bits.
-        if (next.is(AND) && unmasked.stream().anyMatch(node -> body.where(user -> user.operands().contains(node)).size() > 1)) {
+        if (next.is(AND)
+                && unmasked.stream()
+                        .anyMatch(node -> body.where(user -> user.operands().contains(node))
+                                        .size()
+                                > 1)) {
             return Optional.empty();
         }
-        Node step = graph.apply(CONGRUENCE, variable, graph.constant(factor), graph.constant(addend), graph.constant(mask));
+        Node step =
+                graph.apply(CONGRUENCE, variable, graph.constant(factor), graph.constant(addend), graph.constant(mask));
         return Optional.of(next.is(LONG_TO_INT) ? graph.apply(LONG_TO_INT, step) : step);
     }
 
     /** {@return the mask of a cast to int or of an AND with low bits, and otherwise all ones} */
     private static long lowBitsKeptBy(Node node) {
-        if (node.is(AND) && node.operand(1).is(CONSTANT) && Long.bitCount(node.operand(1).value() + 1) == 1) {
+        if (node.is(AND)
+                && node.operand(1).is(CONSTANT)
+                && Long.bitCount(node.operand(1).value() + 1) == 1) {
             return node.operand(1).value();
         }
         return node.is(LONG_TO_INT) ? 0xFFFF_FFFFL : -1;

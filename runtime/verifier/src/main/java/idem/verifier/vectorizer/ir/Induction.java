@@ -17,7 +17,8 @@ public record Induction(long factor, Node addend, long mask, boolean isInt) {
         boolean isInt = variable.next().is(Operation.LONG_TO_INT);
         Node step = variable.next().unwrapped();
         if (step.is(Operation.CONGRUENCE)) {
-            return new Induction(step.operand(1).value(), step.operand(2), step.operand(3).value(), isInt);
+            return new Induction(
+                    step.operand(1).value(), step.operand(2), step.operand(3).value(), isInt);
         }
         Node stride = variable.stride();
         return stride == null ? null : new Induction(1, stride, -1, isInt);

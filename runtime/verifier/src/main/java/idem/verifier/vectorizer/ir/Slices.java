@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.ir;
 
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,13 +20,16 @@ final class Slices {
         Map<Node, List<Node>> serialResults = new HashMap<>();
         for (Node result : body.where(node -> node.is(Operation.RESULT) && node.depth() == 1)) {
             if (LoopBody.of(result.operands()).nodes().contains(result)) {
-                serialResults.computeIfAbsent(result.loop(), _ -> new ArrayList<>()).add(result);
+                serialResults
+                        .computeIfAbsent(result.loop(), _ -> new ArrayList<>())
+                        .add(result);
             }
         }
         Map<Node, List<Node>> slices = new HashMap<>();
         serialResults.forEach((loop, results) -> {
             List<Node> slice = LoopBody.of(results).where(node -> node.unit().equals(loop));
-            if (slice.size() * LEAST_RATIO <= body.where(node -> node.unit().equals(loop)).size()) {
+            if (slice.size() * LEAST_RATIO
+                    <= body.where(node -> node.unit().equals(loop)).size()) {
                 slices.put(loop, slice);
             }
         });

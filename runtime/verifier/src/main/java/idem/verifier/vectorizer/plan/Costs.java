@@ -41,10 +41,10 @@ record Costs(int lanes) {
         return switch (node.operation()) {
             case ITERATION, PHI, RESULT, NOT, STOP, LONG_TO_INT, DOUBLE_TO_FLOAT -> 0;
             case ADD, SUBTRACT, MULTIPLY -> node.kind() == Kind.DOUBLE ? 2 : 1;
- case STORE, STORE_NEXT, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
+            case STORE, STORE_NEXT, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
             // A selection stands for a branch, which C2 keeps as one and which may be mispredicted.
             case SELECT -> 12;
-case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
+            case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
             case DIVIDE_INTS -> node.operand(1).is(CONSTANT) ? 4 : 12;
             case DIVIDE, REMAINDER -> 12;
             case SQRT -> 24;
@@ -62,7 +62,7 @@ case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
         double instructions = switch (node.operation()) {
             case ITERATION, RESULT, FROM_BITS, TO_BITS -> 0;
             case LOAD_NEXT, PHI -> 0.5;
-case MULTIPLY -> isEmulated && node.kind() == Kind.LONG ? 8 : 1;
+            case MULTIPLY -> isEmulated && node.kind() == Kind.LONG ? 8 : 1;
             case LONG_TO_DOUBLE -> isEmulated ? 6 : 1;
             case DOUBLE_TO_LONG -> isEmulated ? 16 : 7;
             case EQUAL, LESS, AT_MOST, SMALL_TO_DOUBLE, SHIFT_RIGHT -> 2;

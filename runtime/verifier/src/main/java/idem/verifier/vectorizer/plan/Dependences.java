@@ -3,7 +3,6 @@ package idem.verifier.vectorizer.plan;
 import static idem.verifier.vectorizer.ir.Operation.ITERATION;
 import static idem.verifier.vectorizer.ir.Operation.LOAD;
 import static idem.verifier.vectorizer.ir.Operation.LOAD_NEXT;
-import static idem.verifier.vectorizer.ir.Operation.RESULT;
 import static idem.verifier.vectorizer.ir.Operation.STORE;
 
 import idem.verifier.vectorizer.ir.Kind;
@@ -63,7 +62,7 @@ final class Dependences {
     boolean isRecomputed(Node unit) {
         return switch (unit.operation()) {
             case PHI -> unit.isInduction();
-case CONGRUENCE -> true;
+            case CONGRUENCE -> true;
             case LONG_TO_INT -> isRecomputed(unit.operand(0));
             case ADD -> unit.kind() == Kind.LONG && unit.operand(1).isInvariant() && isRecomputed(unit.operand(0));
             case LOAD_NEXT -> unit.kind() == Kind.REFERENCE || (hasVectorForm(unit) && !isOrdered(unit));

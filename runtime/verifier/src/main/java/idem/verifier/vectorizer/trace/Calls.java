@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -96,10 +95,12 @@ record Calls(Walker walker, State state, Effects effects) {
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
             case RUNTIME + "StaticField.read" -> arguments.size() == 2 ? apply(OWN_STATIC, call, arguments) : null;
-            
+
             case RUNTIME + "Identities.same" -> same(arguments.get(0), arguments.get(1));
             default ->
-                call.owner.startsWith("java/lang/FdLibm$") && call.name.equals("compute") ? costly(call, arguments) : null;
+                call.owner.startsWith("java/lang/FdLibm$") && call.name.equals("compute")
+                        ? costly(call, arguments)
+                        : null;
         };
     }
 

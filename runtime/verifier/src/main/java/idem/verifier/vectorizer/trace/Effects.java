@@ -78,7 +78,9 @@ final class Effects {
                     state.path.contains(condition) ? state.condition() : graph.apply(AND, state.condition(), condition);
             if (scope.isLoop()) {
                 stopped = graph.apply(OR, stopped, lanes);
- if (condition.is(Operation.OUT_OF_BOUNDS)) { outOfBounds = graph.apply(OR, outOfBounds, lanes); }
+                if (condition.is(Operation.OUT_OF_BOUNDS)) {
+                    outOfBounds = graph.apply(OR, outOfBounds, lanes);
+                }
             } else {
                 roots.add(graph.apply(STOP, lanes));
             }

@@ -23,7 +23,8 @@ import org.objectweb.asm.Type;
  * iteration. Different nodes are taken for different objects, and the kernel stops where that matters and is not so.
  */
 final class Heap {
-    private static final String MANY_ELEMENTS = "a loop inside it changes an array, and uses more than one of its elements";
+    private static final String MANY_ELEMENTS =
+            "a loop inside it changes an array, and uses more than one of its elements";
 
     /** @param part a field's symbol, or an array's descriptor */
     private record Written(Node holder, String part) {}
@@ -117,7 +118,8 @@ final class Heap {
 
     private State.Element elementOf(Symbol array, Node index, State state, Effects effects) {
         String descriptor = array.type().getDescriptor();
-        List<Node> operands = new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
+        List<Node> operands =
+                new ArrayList<>(List.of(array.node(), index, checkedLength(array, index, state, effects)));
         if (written.contains(new Written(array.node(), descriptor))) {
             operands.add(graph.iteration());
         }

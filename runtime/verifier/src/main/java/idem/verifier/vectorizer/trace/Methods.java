@@ -44,7 +44,7 @@ public final class Methods {
             "java/lang/FdLibm",
             "java/util/Objects",
             "java/util/Arrays",
-"java/util/DoubleSummaryStatistics",
+            "java/util/DoubleSummaryStatistics",
             "java/util/Random",
             SPLITTABLE_RANDOM,
             RANDOM_GENERATOR,
@@ -114,7 +114,9 @@ public final class Methods {
         if (call.owner.equals(FUNCTIONS)) {
             return new Target(read(FUNCTIONS, call.name, call.desc), null);
         }
-        if (call.getOpcode() == Opcodes.INVOKEINTERFACE && call.desc.endsWith(")V") && !Hierarchy.isPlatform(call.owner)) {
+        if (call.getOpcode() == Opcodes.INVOKEINTERFACE
+                && call.desc.endsWith(")V")
+                && !Hierarchy.isPlatform(call.owner)) {
             // Its receiver is most likely another active object.
             throw refusal(call);
         }

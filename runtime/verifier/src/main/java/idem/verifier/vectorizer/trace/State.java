@@ -83,7 +83,7 @@ final class State {
             case Local local -> frame.getLocal(local.slot());
             case Operand operand -> frame.getStack(operand.index());
             case Element element -> heap.getOrDefault(element, element.first());
-case Field field -> Objects.requireNonNullElseGet(heap.get(field), () -> untouched(field));
+            case Field field -> Objects.requireNonNullElseGet(heap.get(field), () -> untouched(field));
         };
     }
 
@@ -96,7 +96,10 @@ case Field field -> Objects.requireNonNullElseGet(heap.get(field), () -> untouch
     }
 
     List<Element> elements() {
-        return heap.keySet().stream().filter(Element.class::isInstance).map(Element.class::cast).toList();
+        return heap.keySet().stream()
+                .filter(Element.class::isInstance)
+                .map(Element.class::cast)
+                .toList();
     }
 
     /** {@return the element's value} It is then no longer a variable. */

@@ -3,7 +3,6 @@ package idem.verifier.vectorizer.trace;
 import static idem.verifier.vectorizer.ir.Operation.EQUAL;
 import static idem.verifier.vectorizer.ir.Operation.INSTANCE_OF;
 import static idem.verifier.vectorizer.ir.Operation.NOT;
-import static idem.verifier.vectorizer.ir.Operation.SELECT;
 import static idem.verifier.vectorizer.ir.Operation.STATIC;
 
 import idem.verifier.vectorizer.ir.FieldName;

@@ -120,8 +120,8 @@ final class Routine {
             words.reversed().forEach(pool::push);
             var home = new Memory(CODE, -pool.size() * Long.BYTES);
             var constant = new Vector(words.size() == 1 ? home.broadcast() : home);
-constant.literal = words.size() == 1 ? words.getFirst() : null;
-return constant;
+            constant.literal = words.size() == 1 ? words.getFirst() : null;
+            return constant;
         });
     }
 

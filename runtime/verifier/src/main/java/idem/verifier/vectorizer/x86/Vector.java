@@ -14,7 +14,8 @@ final class Vector {
     Memory home;
 
     /** What every lane holds, if that is a constant. */
-    @Nullable Long literal;
+    @Nullable
+    Long literal;
 
     boolean isSpilled;
     int register = NO_REGISTER;

@@ -22,7 +22,6 @@ import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXDQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVSXWQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVZXWQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPOR;
-import static idem.verifier.vectorizer.x86.Opcode.VPXOR;
 
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
@@ -97,7 +96,10 @@ final class VectorArrays {
     /** Loads the lanes of a last vector that are in the mask. */
     Vector loadLast(Node load, Vector laneNumbers, Vector mask) {
         if (bytesOf(load) < Long.BYTES) {
-            return gather(load, code.binary(VPAND, mask, laneNumbers), () -> assembler.general(General.LEA, RAX, next(load, 0)));
+            return gather(
+                    load,
+                    code.binary(VPAND, mask, laneNumbers),
+                    () -> assembler.general(General.LEA, RAX, next(load, 0)));
         }
         return code.compute(Form.REGISTERS, List.of(mask), at -> {
             if (code.width == Width.AVX512) {
@@ -213,7 +215,9 @@ final class VectorArrays {
 
     /** The array is in RAX, and the index in RCX. */
     private static Memory endingWithElement(Node load) {
-        return new Memory(RAX, bytesOf(load) - Long.BYTES).indexed(RCX, bytesOf(load)).broadcast();
+        return new Memory(RAX, bytesOf(load) - Long.BYTES)
+                .indexed(RCX, bytesOf(load))
+                .broadcast();
     }
 
     private static int bytesOf(Node access) {

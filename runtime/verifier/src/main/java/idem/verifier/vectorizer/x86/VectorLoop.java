@@ -86,7 +86,12 @@ public final class VectorLoop {
         for (Node variable : stage.where(Node::isCarried)) {
             Memory slot = code.newSlot();
             inductions.put(variable, slot);
-            code.write(slot, advanced(variable, parameter(variable), IntStream.range(0, code.width.lanes()).toArray()));
+            code.write(
+                    slot,
+                    advanced(
+                            variable,
+                            parameter(variable),
+                            IntStream.range(0, code.width.lanes()).toArray()));
         }
     }
 
@@ -98,11 +103,17 @@ public final class VectorLoop {
                 ? powers(0, induction.factor(), addend.value(), iterations)
                 : arithmetic.multiply(parameter(addend), powers(0, 1, 1, iterations));
         return code.binary(
-                VPADDQ, induction.factor() == 1 ? value : arithmetic.multiply(value, powers(1, induction.factor(), 0, iterations)), added);
+                VPADDQ,
+                induction.factor() == 1
+                        ? value
+                        : arithmetic.multiply(value, powers(1, induction.factor(), 0, iterations)),
+                added);
     }
 
     private Vector powers(long start, long factor, long addend, int[] iterations) {
-        return code.constant(IntStream.of(iterations).mapToObj(count -> Induction.advance(start, factor, addend, -1, count)).toList());
+        return code.constant(IntStream.of(iterations)
+                .mapToObj(count -> Induction.advance(start, factor, addend, -1, count))
+                .toList());
     }
 
     private void writeInterleaved(int vectors) {
@@ -184,8 +195,8 @@ public final class VectorLoop {
     }
 
     Vector laneNumbers() {
- return laneNumbers;
-}
+        return laneNumbers;
+    }
 
     VectorArrays arrays() {
         return arrays;
