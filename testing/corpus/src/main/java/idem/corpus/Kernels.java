@@ -1,6 +1,5 @@
 package idem.corpus;
 
-import idem.api.Idem;
 import idem.api.Lanes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -149,8 +148,7 @@ public final class Kernels {
 
         @Override
         public Object compute() {
-            double[] first =
-                    Idem.task(PlainLoopsOverWhatIsShared::smoothed, CURVE).get();
+            double[] first = smoothed(CURVE.clone());
             double[] second = smoothed(CURVE.clone());
             double sum = 0;
             for (int i = 0; i < CURVE.length; i++) {
