@@ -25,11 +25,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,14 +139,48 @@ class ObjectsReadInputTest {
     }
 
     @Test
+    void aReaderWaitsWhileEveryOtherNodeIsDown() throws IOException {
+        var input = new MemoryInput(Map.of("data", random(1, 6 * CHUNK)));
+        try (var cluster = new InProcessCluster(root, 8)) {
+            List<Address> voters = cluster.client.status().voters();
+            long run = submit(cluster, input);
+            InProcessCluster.await(() -> cluster.client.counters(run).values().stream()
+                    .anyMatch(node -> node.get("input_bytes_fetched") > 0));
+            List<Address> victims = cluster.addresses().stream()
+                    .sorted(Comparator.comparing(voters::contains))
+                    .skip(1)
+                    .toList();
+            cluster.kill(victims);
+            cluster.start(victims);
+            assertHashes(cluster, run, input);
+        }
+    }
+
+    @Test
+    void aChunkThatVanishesBeforeTheRunIsRecordedIsSentAgain() throws IOException {
+        byte[] content = random(1, 1_000);
+        var input = new MemoryInput(Map.of("data", content));
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Path copy = copyOf(content, cluster.data(cluster.addresses().getFirst()));
+            long run = submit(cluster, input, progress -> {
+                uploaded = progress;
+                if (progress.equals(new UploadProgress(1_000, 1_000, 0))) {
+                    assertThat(copy.toFile().delete()).isTrue();
+                }
+            });
+            assertHashes(cluster, run, input);
+            assertThat(uploaded.sentBytes()).isEqualTo(2_000);
+        }
+    }
+
+    @Test
     void aRunWhoseInputIsDamagedEverywhereFailsAndNamesTheFile() throws IOException {
         byte[] content = random(1, 200_000);
         try (var cluster = new InProcessCluster(root, 3)) {
             long run = submit(cluster, new MemoryInput(Map.of("endless", content)));
             InProcessCluster.await(() -> !cluster.client.results(run).isEmpty());
             for (Address node : cluster.addresses()) {
-                Path copy = new DurableFiles(DataFolder.blobsIn(cluster.data(node))).pathOf(Sha256.of(content));
-                Files.write(copy, random(2, content.length));
+                Files.write(copyOf(content, cluster.data(node)), random(2, content.length));
             }
             RunStatus end = cluster.client.await(run, _ -> {}, _ -> {});
             assertThat(end.error()).startsWith("endless: every copy of a part of this input is lost");
@@ -153,6 +189,10 @@ class ObjectsReadInputTest {
 
     private long submit(InProcessCluster cluster, Input input) {
         uploaded = UploadProgress.NONE;
+        return submit(cluster, input, progress -> uploaded = progress);
+    }
+
+    private static long submit(InProcessCluster cluster, Input input, Consumer<UploadProgress> onProgress) {
         return cluster.client.submit(
                 UUID.randomUUID(),
                 RunOptions.NONE,
@@ -160,7 +200,7 @@ class ObjectsReadInputTest {
                 Verifier.check(ProgramSource.ofClass(Hashing.class), input),
                 new byte[1],
                 () -> InputHashes.NONE,
-                progress -> uploaded = progress);
+                onProgress);
     }
 
     private static void assertHashes(InProcessCluster cluster, long run, Input input) {
@@ -178,6 +218,10 @@ class ObjectsReadInputTest {
                 assertThat(found).containsEntry(id + "-" + file, hash);
             }
         }
+    }
+
+    private static Path copyOf(byte[] chunk, Path data) {
+        return new DurableFiles(DataFolder.blobsIn(data)).pathOf(Sha256.of(chunk));
     }
 
     private static byte[] random(long seed, int size) {
