@@ -44,3 +44,4 @@ two table look-ups, and seven passes over a row. The profile is flat, and about 
 **What is left of the mean run.** With a load of about 50, alternately on two cores, the first design took 18.6, 17.6 and 14.9 s, and this one 10.1, 11.5 and 11.6, which is 0.65. On a node that is up, the run itself takes 1.4 to 2.2 s.
 The rest is fixed: `hello` takes 4.6 s, the client's check about 3.5, and the leader repeats all of that but the wiring. Of the check, reading the code is 44%, the wiring 22% and making the code suspendable 22%. So no change to the model can reach 0.4.
 `run` now has the JIT's options that `submit` has, with which one check took 3.0 s instead of 3.75. Without C2 it took 2.3 s, but a wiring that reads gigabytes needs C2.
+Commit 54c68722 made the code suspendable on another thread while the wiring ran. On three cores the check's median of seven went from 2.22 s to 2.34, so it was taken out again.

@@ -7,8 +7,6 @@ import idem.verifier.refusal.RefusedException;
 import idem.verifier.runtime.Identities;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -79,26 +77,6 @@ final class Confinement {
                 Watchdog.stop(thread);
             }
         }
-    }
-
-    /** Starts a step that runs none of the program on another core. The supplier waits, and returns or throws what the step did. */
-    static <T> Supplier<T> beside(Supplier<T> step) {
-        CompletableFuture<T> outcome = CompletableFuture.supplyAsync(
-                step,
-                Thread.ofPlatform()
-                        .name("idem-check-beside")
-                        .stackSize(Stacks.BYTES)
-                        .daemon()::start);
-        return () -> {
-            try {
-                return outcome.join();
-            } catch (CompletionException e) {
-                if (e.getCause() instanceof Error error) {
-                    throw error;
-                }
-                throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
-            }
-        };
     }
 
     /** Waits in steps, so that a pause of the whole process uses up one of them at most. */

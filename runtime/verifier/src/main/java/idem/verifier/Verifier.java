@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.function.Supplier;
 
 /** The determinism check, from a program's class files to its wired objects. It has no off switch. */
 public final class Verifier {
@@ -134,7 +133,6 @@ public final class Verifier {
         for (String name : code.classes().keySet()) {
             verify(name, loader);
         }
-        Supplier<SortedMap<String, byte[]>> suspendable = Confinement.beside(() -> makeSuspendable(code));
         confinement.enter("a static initializer");
         StaticObjects statics = StaticObjects.of(code.classes(), loader);
         confinement.enter("the wiring");
@@ -166,9 +164,13 @@ public final class Verifier {
                             .toList()));
         }
         confinement.enter("making the code suspendable");
+        SortedMap<String, byte[]> suspendable = Suspendable.transform(code.classes());
+        // Only nodes run these, and the JVM's verdict on them must not wait until then.
+        ProgramLoader trial = new ProgramLoader(suspendable);
+        suspendable.keySet().forEach(name -> verify(name, trial));
         return new CheckedProgram(
                 code.classes(),
-                suspendable.get(),
+                suspendable,
                 loader,
                 statics,
                 objects,
@@ -176,14 +178,6 @@ public final class Verifier {
                 run.input(),
                 code.warnings(),
                 source.originals());
-    }
-
-    private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {
-        SortedMap<String, byte[]> suspendable = Suspendable.transform(code.classes());
-        // Only nodes run these, and the JVM's verdict on them must not wait until then.
-        ProgramLoader trial = new ProgramLoader(suspendable);
-        suspendable.keySet().forEach(name -> verify(name, trial));
-        return suspendable;
     }
 
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */
