@@ -104,6 +104,7 @@ public final class Shard {
     }
 
     public void receive(ValueBatch parcel, long arrivedNs) {
+        slices.hearOfValue();
         parts.tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
         parts.subscriptions.receive(
                 parcel, parcel.origin().isFencedOffBy(replays.owners()), parts.links.checkpointed(), parts.futures);
@@ -235,6 +236,11 @@ public final class Shard {
      */
     public long runTurn(boolean entered, long startNs) {
         return slices.runTurn(entered, startNs);
+    }
+
+    /** Returns how many slices of objects should pass before it leaves, since that costs a batch for each receiver. */
+    public int slicesPerTurn() {
+        return parts.links.slicesPerTurn();
     }
 
     /** Hands those shards what it can directly, and says whether there is anything else to {@link #send}. */

@@ -20,6 +20,7 @@ final class Slices {
 
     private volatile CoreActivity.Stage stage = CoreActivity.Stage.MESSAGES;
     private boolean inTasks;
+    private boolean valueCame;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
     private long receivingNs;
@@ -27,10 +28,6 @@ final class Slices {
     private boolean sliced;
 
     private long sliceEndNs;
-
-    /** How long it may go on after that, unless the worker is urgently wanted. */
-    private long overtimeNs;
-
     private long computingSlices;
     private long lendableTaskNs;
 
@@ -79,6 +76,11 @@ final class Slices {
         parts.tracer.begin(nextWait(), leftNs);
     }
 
+    /** Hears that a future's value has come. Whatever waited for it is probably what the run waits for. */
+    void hearOfValue() {
+        valueCame = true;
+    }
+
     void enter() {
         enteredNs = parts.nowNs();
         parts.tracer.begin(WaitKind.MESSAGES, enteredNs);
@@ -98,7 +100,8 @@ final class Slices {
         } else if (work == Work.OBJECTS && parts.hasAwakeObjects()) {
             beginSlice(work);
             long stepsBefore = server.steps();
-            server.runSlice(parts.world.tuning().pollQuantum());
+            server.runSlice(parts.world.tuning().pollQuantum(), valueCame && parts.links.sendsFewBatches());
+            valueCame = false;
             boolean onlyComputed =
                     server.steps() == stepsBefore + 1 && parts.hasAwakeObjects() && parts.dispatch.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;
@@ -113,7 +116,7 @@ final class Slices {
                 Work.OBJECTS,
                 entered ? parts.nowNs() : startNs,
                 parts.world.tuning().longTurnNs());
-        server.runSlice(parts.world.tuning().pollQuantum());
+        server.runSlice(parts.world.tuning().pollQuantum(), false);
         computingSlices = 0;
         long nowNs = parts.nowNs();
         stage = CoreActivity.Stage.MESSAGES;
@@ -164,16 +167,13 @@ final class Slices {
         // Whole nodes may be waiting for a value that has just come, so it doesn't wait for the slice.
         flushSubscriptions();
         parts.links.flush();
-        int slices = work == Work.OBJECTS ? parts.links.slicesPerTurn() : 1;
         beginSlice(work, parts.nowNs(), parts.world.tuning().sliceNs());
-        overtimeNs = (slices - 1) * parts.world.tuning().sliceNs();
     }
 
     private void beginSlice(Work work, long nowNs, long lengthNs) {
         receivingNs += nowNs - enteredNs;
         sliced = true;
         sliceEndNs = nowNs + lengthNs;
-        overtimeNs = 0;
         inTasks = work == Work.TASKS;
         parts.tracer.begin(inTasks ? WaitKind.TASKS : WaitKind.RUNNING, nowNs);
         stage = CoreActivity.Stage.OBJECTS;
@@ -192,7 +192,7 @@ final class Slices {
         long nowNs = parts.nowNs();
         parts.tracer.sample(nowNs);
         long leftNs = sliceEndNs - nowNs;
-        return leftNs + overtimeNs <= 0
+        return leftNs <= 0
                 || (!inTasks && parts.isCrowded())
                 || (leftNs < MOST_GIVEN_UP * parts.world.tuning().sliceNs() && parts.driver.isHurried());
     }

@@ -14,6 +14,7 @@ import static idem.verifier.vectorizer.ir.Operation.STORE_NEXT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
@@ -119,9 +120,27 @@ public final class Node implements Comparable<Node> {
         return is(PHI) && depth == 1;
     }
 
+    public boolean isInduction() {
+        return Induction.of(this) != null;
+    }
+
+    /** {@return whether this is a carried variable for which each iteration must wait for the one before} */
+    public boolean isRecurrence() {
+        return isCarried() && !isInduction();
+    }
+
     /** {@return the loop of which this is a result} */
     public Node loop() {
         return operand(0).operand(0);
+    }
+
+    /** {@return the outermost inner loop that this is in or is a result of, and otherwise itself} */
+    public Node unit() {
+        Node unit = is(RESULT) ? loop() : this;
+        while (unit.depth > 2) {
+            unit = Objects.requireNonNull(unit.scope).operand(0);
+        }
+        return unit.depth == 2 ? Objects.requireNonNull(unit.scope) : unit;
     }
 
     /** {@return a phi's first value} */
@@ -166,6 +185,11 @@ public final class Node implements Comparable<Node> {
     /** Gives a phi or a loop its last operand. */
     public void close(Node last) {
         operands.add(last);
+    }
+
+    /** Gives a phi another form of its next value. */
+    public void replaceNext(Node next) {
+        operands.set(2, next);
     }
 
     /** Closes a loop that has turned out to be a {@link Operation#REPEAT}. */
