@@ -25,3 +25,6 @@ We did not profile what remains of the quiet half minutes. A running run's list 
 the list alone would gain under half, while every guard of saved results came to depend on a blob that may be out of reach. All three must move to the disk together, and [the groups' holders](store-for-terabytes.md) into the ledger.
 
 **For deletion.** `BlobTracker` counts each blob's references, and follows a run that leaves the ledger, so repair would collect just the blobs that no other run shares. The indexes would still protect them, and need a tombstone.
+
+**The review's scripts.** Of the 16 about copies, 13 saw the right behaviour. Four of those were changed copies: three name `runtime/storage/` and `idem-storage-*.jar` where they named `cluster/` and `idem-cluster-*.jar`,
+and one calls `sha256()` where it called `blob().sha256()`. `saved-after-its-copies-are-gone` could not set its scene, nor could [the two that could not before](the-reviews-scripts.md).

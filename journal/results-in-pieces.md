@@ -20,5 +20,8 @@ The last check before a save asks only whether the chunks are there. Each was re
 
 **Measured.** See [the figures](../docs/results.md#speed). `verify` spends most of its minute hashing the file and the reference's pieces, as we suppose from its running without the optimizing compiler.
 
+One object appended 470 MiB to 5,000 results in turn. Three nodes with heaps of 512 MiB saved them in 63 s, on three shared cores, and the command took a minute more to end.
+The reference gave the same files in 256 MiB, with 1,024 file descriptors.
+
 **What went wrong.** A test of 20,000 chunks in the simulator of whole nodes did not end in nine minutes. The modelled disk searched all its blobs for each one that the scrubber checked.
 With that mended, the result was saved through a restart of every node. The test now draws 2,000 unless it is asked for more.
