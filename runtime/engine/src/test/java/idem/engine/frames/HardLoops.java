@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.verifier.runtime.kernel.Kernel;
 import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -30,6 +32,7 @@ final class HardLoops {
         functionsHaveStrictMathsBits(calls);
         sumsAreAsIfAddedInOrder(10 * calls);
         iterationsThatNeverHappenMayBeEndless();
+        aliasesExceptionsAndOverflowsAreAsInPlainJava(calls);
         modelsGiveTheirPlainResultsAndCanMoveToAThreadWithoutKernels();
         System.out.println("done");
     }
@@ -93,6 +96,20 @@ final class HardLoops {
                 "for (;; i++) { double d = 0; for (long j = i; j != 40; j++) d += unit(j); sum += d; if (sum > 0 && i > 35) break; }",
                 "for (;; i++) { for (long j = i; j != 40; j++) state ^= state << 3; sum += StrictMath.exp(StrictMath.cos(StrictMath.pow(unit(state), x + 0.1))); if (sum > 0 && i > 35) break; }");
         assertThat(LoopFuzzer.compare(loops, 0, 1, _ -> arguments(() -> 0, 0))).isEqualTo(loops.size());
+    }
+
+    private static void aliasesExceptionsAndOverflowsAreAsInPlainJava(int calls) throws Exception {
+        try (var in = Objects.requireNonNull(HardLoops.class.getResourceAsStream("hard-loops.txt"))) {
+            List<String> loops = new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isEmpty() && !line.startsWith("//"))
+                    .map(loop -> loop.replace("heavy(", "Math.exp(-unit(i)) + Math.log(1 + unit(i + 1)) + ("))
+                    .map(loop -> loop.replace("Math.", "StrictMath."))
+                    .toList();
+            assertThat(LoopFuzzer.compare(loops, 0, calls, seed -> new LoopArguments(seed).draw()))
+                    .as("loops that ran in vectors")
+                    .isEqualTo(loops.size());
+        }
     }
 
     private static void modelsGiveTheirPlainResultsAndCanMoveToAThreadWithoutKernels() throws Exception {

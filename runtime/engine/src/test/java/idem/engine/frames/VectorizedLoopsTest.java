@@ -7,10 +7,13 @@ import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
 import idem.verifier.vectorizer.x86.Width;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,7 +32,26 @@ class VectorizedLoopsTest {
     void randomLoopsGiveTheInterpretersBits(String width) throws Exception {
         assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "6000", "600")))
                 .as("loops that ran in vectors")
-                .isGreaterThan(280);
+                .isGreaterThan(340);
+    }
+
+    /** A kernel's scalar stages are bytecode, which C2 may get wrong as it does a program's. */
+    @Test
+    void soDoThoseWhoseKernelsC2HasCompiled(@TempDir Path folder) throws Exception {
+        Path log = folder.resolve("compiled");
+        Path options = Files.writeString(folder.resolve("options"), """
+                -XX:CompileCommand=CompileThresholdScaling,*CompiledKernel*::run,0.001
+                -XX:CompileCommand=BackgroundCompilation,*CompiledKernel*::run,false
+                -Xlog:jit+compilation=debug:file=""" + log);
+
+        int inVectors = Integer.parseInt(run("@" + options, LoopFuzzer.class, "7000", "200"));
+
+        assertThat(Files.readAllLines(log).stream()
+                        .filter(line -> line.matches(".* 4 +idem\\S+CompiledKernel.*"))
+                        .map(line -> line.replaceAll(".*CompiledKernel|::.*", ""))
+                        .distinct())
+                .as("kernels that C2 compiled")
+                .hasSizeGreaterThan(inVectors * 2 / 3);
     }
 
     @ParameterizedTest

@@ -23,6 +23,9 @@ final class Effects {
     /** Those of the vectorized loop, which its inner loops share. */
     private final List<Node> roots;
 
+    /** The paths through an inner loop on which a lane may stop. */
+    private final List<List<Node>> stoppingPaths = new ArrayList<>();
+
     private Node stopped;
     private Node outOfBounds;
 
@@ -60,6 +63,11 @@ final class Effects {
         return outOfBounds;
     }
 
+    /** {@return whether lanes stop in this inner loop only once they have taken a branch} */
+    boolean stopsOnlyAfter(Node branch) {
+        return stoppingPaths.stream().allMatch(path -> path.contains(branch));
+    }
+
     /** Stops every lane that is in this state. */
     void stop(State state) {
         stopIf(state.path.isEmpty() ? graph.constant(true) : state.path.getLast(), state);
@@ -78,6 +86,7 @@ final class Effects {
                     state.path.contains(condition) ? state.condition() : graph.apply(AND, state.condition(), condition);
             if (scope.isLoop()) {
                 stopped = graph.apply(OR, stopped, lanes);
+                stoppingPaths.add(state.path);
                 if (condition.is(Operation.OUT_OF_BOUNDS)) {
                     outOfBounds = graph.apply(OR, outOfBounds, lanes);
                 }

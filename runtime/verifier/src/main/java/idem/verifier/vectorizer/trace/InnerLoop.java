@@ -83,7 +83,10 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
             return null;
         }
         Node leaves = exit.path.getLast();
-        if (leaves.is(NOT) && leaves.operand(0).is(LESS)) {
+        if (!inner.stopsOnlyAfter(graph.apply(NOT, leaves))) {
+            // What precedes the test runs once more than the count, and may throw just then.
+            return null;
+        } else if (leaves.is(NOT) && leaves.operand(0).is(LESS)) {
             return countUpTo(leaves.operand(0).operand(0), leaves.operand(0).operand(1), 0);
         }
         return leaves.is(LESS) ? countUpTo(leaves.operand(1), leaves.operand(0), 1) : null;
