@@ -146,7 +146,9 @@ public final class Simulation {
                 case PLACEMENT -> "placements";
                 case LOST_NODE -> "recoveries from a lost node";
                 case LOST_CHECKPOINT ->
-                    before.nextFallback().isPresent() ? "returns to a fallback" : "recoveries from a lost checkpoint";
+                    before.nextFallback().isPresent() && !reassign.afresh()
+                            ? "returns to a fallback"
+                            : "recoveries from a lost checkpoint";
             };
         }
         boolean stalled =

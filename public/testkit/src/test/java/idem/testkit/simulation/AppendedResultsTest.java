@@ -10,10 +10,12 @@ import idem.api.TableWriter;
 import idem.api.Wiring;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
 import idem.engine.shard.Tuning;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,26 @@ class AppendedResultsTest {
 
         assertThat(script.finish().violations()).singleElement().asString().contains("every shard started afresh");
         assertThat(script.state().results()).hasSize(10);
+    }
+
+    @Test
+    void soIsOneWhoseFallbackNamesTheLostChunk() {
+        Script script = script(Noise.of(1, 3_000, CHUNK_BYTES));
+        script.runUntil(() -> !script.state().openChunks().isEmpty());
+        Set<String> first = script.state().openChunks().keySet();
+        int epoch = script.state().course().epoch();
+        script.runUntil(() -> script.state().committedEpoch() > epoch);
+        var _ = Objects.requireNonNull(script.cluster.log.leader()).propose(new RunCommand.BeginFallback());
+        for (Machine machine : script.cluster.machines) {
+            var _ = machine.disk.delete(copy -> first.contains(copy.sha256()));
+        }
+        script.cluster.lacksCopies = result -> script.cluster.storage.read(result.firstChunk()) == null;
+
+        assertThat(script.reaches(() -> script.state().recoveries() > 1))
+                .as("it went back twice")
+                .isFalse();
+        assertThat(script.finish().violations()).singleElement().asString().contains("every shard started afresh");
+        assertThat(script.state().results()).hasSize(1);
     }
 
     /** None of the many results would fill a chunk. */

@@ -146,7 +146,8 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation());
+            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
+            case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full ->
@@ -318,7 +319,7 @@ public final class Coordinator {
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
         if (outage.favoursStartingAfresh(now.course())) {
-            rollBack(now, away.shard(), away.incarnation());
+            rollBack(now, away.shard(), away.incarnation(), false);
         }
     }
 
@@ -334,9 +335,9 @@ public final class Coordinator {
         outage.hear(lack, disks, runningSinceNs);
     }
 
-    private void rollBack(EpochContext now, int shard, int incarnation) {
+    private void rollBack(EpochContext now, int shard, int incarnation, boolean afresh) {
         if (!pool.admitted().isEmpty() && now.course().isCurrent(shard, incarnation)) {
-            mover.deal(now, RunCommand.Cause.LOST_CHECKPOINT);
+            mover.rollBack(now, afresh);
         }
     }
 }

@@ -71,7 +71,7 @@ final class MemoryPolicy {
         if (partedNow && overflows.allowsDeal(course, disks, NodePool.disksOf(pool.away()))) {
             network.toHost(node, answer);
             mover.abandonMoves();
-            mover.deal(now, RunCommand.Cause.PLACEMENT);
+            mover.deal(now);
         } else if (partedNow || !partedAmongAll) {
             giveUp(full.why());
         } else if (current) {

@@ -96,7 +96,7 @@ final class ShardMover {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
-                now.course().epoch(), moves, checkpointing && now.epoch().hasSurvivorsOf(moves)));
+                now.course().epoch(), moves, checkpointing && now.epoch().hasSurvivorsOf(moves), false));
     }
 
     void abandonMoves() {
@@ -104,8 +104,14 @@ final class ShardMover {
     }
 
     /** Places every shard anew, among the nodes that are admitted now. */
-    void deal(EpochContext now, RunCommand.Cause cause) {
-        move(now.course(), movesOf(now.rebalancer().deal(pool.admitted()), cause));
+    void deal(EpochContext now) {
+        move(now.course(), movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
+    }
+
+    /** As {@link #deal}, and has the shards go back to the run's fallback or its beginning. */
+    void rollBack(EpochContext now, boolean afresh) {
+        List<RunCommand.Move> moves = movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
+        propose(new RunCommand.Reassign(now.course().epoch(), moves, false, afresh));
     }
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */

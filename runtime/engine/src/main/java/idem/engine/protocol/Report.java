@@ -100,6 +100,9 @@ public sealed interface Report {
     /** Every disk that held part of the shard's checkpoint has said that it lacks it, or has been retired. */
     record CheckpointLost(int shard, int incarnation) implements Report {}
 
+    /** Bytes of a result that is not yet saved can't be had, and the shard has only their hash. */
+    record ResultLost(int shard, int incarnation) implements Report {}
+
     /** Nothing of the shard's checkpoint has come for a long time, though it may be on disks that are only away. */
     record CheckpointAway(int shard, int incarnation) implements Report {}
 

@@ -98,7 +98,7 @@ public record ExecutionState(
         if (command.epoch() != epoch || (rollback && command.moves().size() != shards.size())) {
             return this;
         }
-        return (rollback ? rolledBack() : this)
+        return (rollback ? rolledBack(command.afresh()) : this)
                 .nextEpoch(command.moves(), command.carriesOver() ? checkpointEpoch() : 0);
     }
 
@@ -182,8 +182,8 @@ public record ExecutionState(
     }
 
     /** Going back to a fallback counts as committing it now, which rules out every interim checkpoint from before. */
-    private ExecutionState rolledBack() {
-        Fallback target = nextFallback().orElse(null);
+    private ExecutionState rolledBack(boolean afresh) {
+        Fallback target = afresh ? null : nextFallback().orElse(null);
         return target == null
                 ? new ExecutionState(
                         epoch,

@@ -23,14 +23,16 @@ public sealed interface RunCommand {
      * Gives shards new owners.
      *
      * @param carriesOver whether the other shards go on with the checkpoints that they are taking, instead of abandoning them
+     * @param afresh whether a rollback passes over the fallbacks, as it must if they too may name what was lost
      */
     @Tag(6)
     record Reassign(
             @Tag(1) int epoch,
             @Tag(2) List<Move> moves,
-            @Tag(3) boolean carriesOver) implements RunCommand {
+            @Tag(3) boolean carriesOver,
+            @Tag(4) boolean afresh) implements RunCommand {
         public Reassign(int epoch, List<Move> moves) {
-            this(epoch, moves, false);
+            this(epoch, moves, false, false);
         }
 
         public long count(Cause cause) {

@@ -314,7 +314,7 @@ final class Results implements Services.ResultSink {
                 long nowNs = world.nanoClock().getAsLong();
                 if (!chunk.fetch(world, driver, nowNs) && nowNs - reportedNs >= RETRY_NS) {
                     reportedNs = nowNs;
-                    world.network().toCoordinator(new Report.CheckpointLost(shard, incarnation).toPacket());
+                    world.network().toCoordinator(new Report.ResultLost(shard, incarnation).toPacket());
                 }
             }
             chunk.store(world, driver);
