@@ -23,7 +23,7 @@ With only these two, the collector fell from 154 to 117 ns a request, and its yo
 Waiting tasks are in sorted runs, and only the runs are in a tree (`BackgroundTasks`). Brief tasks are timed 32 at a time.
 
 **A replay needs the cells.** A restored shard compares its futures with what others saw of them, and results wait for that. A task with no cell would look like one that will never have a value.
-So every unfinished task gets its cell before a sighting is heard, and new ones get theirs at once while any is awaited. The earlier tests of this still pass; none was added for a task that starts before the sighting and is sent after it.
+So every unfinished task gets its cell before a sighting is heard, and new ones get theirs at once while any is awaited. A task that has finished by then is compared when its future is sent, as before (`DivergenceTest.ofAValueThatIsSentLate`).
 
 ## What checkpoints store
 A finished task was written as its argument if its shard's tasks were long enough to lend. That stored a new argument where the result was as small, and stored a short task's result though its argument was stored already.

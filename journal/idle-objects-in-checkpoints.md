@@ -15,6 +15,8 @@ Each later image repeats the section, and reports the children, futures and task
 
 A group is always read if it holds a shared part, a spool or a paged graph, or if its copy would exceed 256 KiB. One busy member has the other 255 read too.
 
+A stale section would be a wrong result. So the engine's simulator reads every idle group all the same, and compares (`Tuning.auditsIdleObjects`). `IdleObjectsTest` plants a turn that marks nothing.
+
 **A bug, caught by reading.** Equal chunks of one image were one object, which pointed at the first array that had those bytes. A section could thus point into a *busy* object's array, and store its later content under the old hash.
 Each now keeps its own source. `ImageTest.aSectionIsRepeatedWhateverChangesAroundIt` has that case.
 

@@ -74,7 +74,11 @@ final class Node implements Network, Threads {
                 this,
                 this::nanoTime,
                 () -> originNs + Math.max(clockNs, timeline.nowNs()),
-                new HostSettings(cores, settings.heapBytes(), settings.backlogBytes(), settings.tuning()),
+                new HostSettings(
+                        cores,
+                        settings.heapBytes(),
+                        settings.backlogBytes(),
+                        settings.tuning().withAuditOfIdleObjects()),
                 _ -> cluster.layout.loadedOn(number));
         if (settings.heapBytes() != HostSettings.ENDLESS_HEAP) {
             fresh.useRoom(() -> Footprint.bytesOn(this) > settings.heapBytes() / 4 * 3);

@@ -82,6 +82,7 @@ public class DivergenceTest {
                 "towardsALostNode",
                 "withLargeResults",
                 "ofASlowValue",
+                "ofAValueThatIsSentLate",
                 "withoutAValue"
             })
     void nothingIsSavedOfAReplayThatDiffers(String way) throws Exception {
@@ -126,6 +127,15 @@ public class DivergenceTest {
 
     public static String ofASlowValue() {
         return replay(new Script(Workload.sized(Ponderer.class), 5, 2).withoutCheckpoints(), 1);
+    }
+
+    /** The replay's task ends before the reader's sighting has come, and its future is sent long after. */
+    public static String ofAValueThatIsSentLate() {
+        var script = new Script(Workload.sized(Secretive.class), 5, 2).withoutCheckpoints();
+        script.runUntilSaved(1);
+        Machine reader = script.machineOf("reader");
+        script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 20 * Timeline.MS));
+        return replay(script, 1);
     }
 
     public static String withoutAValue() {
@@ -270,6 +280,26 @@ public class DivergenceTest {
                         long number = Mirror.fragileNumber();
                         Future<Long> slow = Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS), (int) number);
                         own.publish("own-late", number + " " + reader.read(slow).get());
+                    })
+                    .run();
+        }
+    }
+
+    /** A source keeps a task's result to itself for a while. */
+    public static final class Secretive implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Mirror.Reader reader = wiring.create(
+                    "reader", Mirror.Reader.class, number -> read.publish("read-early", "" + number.get()));
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        // This one shows that tasks are brief, so the next runs in its caller's turn, and gets no cell.
+                        var _ = Mirror.fragileNumber();
+                        Future<Long> number = Idem.task(seed -> seed + Hooks.MARK - 1, 1L);
+                        long mixed = number.get() + Mirror.grind(SLOW_STEPS / 2);
+                        reader.read(number);
+                        own.publish("own-late", mixed + " " + Mirror.grind());
                     })
                     .run();
         }

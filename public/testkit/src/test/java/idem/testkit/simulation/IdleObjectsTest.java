@@ -11,11 +11,14 @@ import idem.engine.run.Phase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.InsnNode;
 
 /** Checkpoints don't read objects that have long been idle, but must keep all that those hold. */
-class IdleObjectsTest {
+public class IdleObjectsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anIdleObjectKeepsItsChildItsFutureAndItsTasksResult(boolean isLost) {
@@ -32,6 +35,22 @@ class IdleObjectsTest {
 
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void theSimulatorCatchesAChangeThatNothingNoted() throws Exception {
+        Patch unnoted = new Patch("idem/engine/serving/ActiveObject", "touch", method -> {
+            method.instructions.clear();
+            method.localVariables.clear();
+            method.instructions.add(new InsnNode(Opcodes.RETURN));
+        });
+        List<String> violations = PatchedIdem.run(List.of(unnoted), IdleObjectsTest.class, "violations");
+        assertThat(violations).anyMatch(violation -> violation.contains("has changed unnoticed"));
+    }
+
+    public static List<String> violations() {
+        return new Script(Workload.sized(Dormitory.class), 4, 4)
+                .finish().violations().stream().map(String::valueOf).toList();
     }
 
     /** A sleeper gets things that commits collect unless they are held, and uses them only after a long night. */

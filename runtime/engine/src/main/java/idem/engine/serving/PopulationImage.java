@@ -1,7 +1,6 @@
 package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.function.Predicate.not;
 
 import idem.engine.channels.Spool;
 import idem.engine.futures.CellWriter;
@@ -57,6 +56,21 @@ public final class PopulationImage {
         }
     }
 
+    /** Throws unless each group that the next image would repeat is still just as it was written. */
+    public static void auditIdleGroups(Population population, Services services) {
+        var externals = new ShardExternals(population, services, CellWriter.forMessage());
+        for (ObjectGroup group : population.groups()) {
+            if (group.written != null) {
+                ObjectGroup.Written now = writeSection(
+                        group, externals, new ImageWriter(population.program().statics()));
+                if (!now.section().hasBytesOf(group.written.section())) {
+                    throw new InternalError(
+                            "an object in the group of " + group.members.getFirst().name + " has changed unnoticed");
+                }
+            }
+        }
+    }
+
     /** Reads into an empty population, whose post is already restored. */
     public static void read(Population population, Services services, ImageReader in) {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
@@ -84,13 +98,19 @@ public final class PopulationImage {
             out.repeat(group.written.section());
             group.written.externals().forEach(externals::hold);
         } else {
-            var noted = new NotedExternals(externals, new ArrayList<>());
-            Section section = out.writeSection(() -> writeMembers(group, noted, externals.held(), out));
-            if (section.keptBytes() <= MOST_KEPT_BYTES && mayRepeat(group, noted.written)) {
-                noted.written.removeIf(not(ShardExternals::needsHolding));
-                group.written = new ObjectGroup.Written(section, List.copyOf(noted.written));
+            ObjectGroup.Written written = writeSection(group, externals, out);
+            written.externals().forEach(externals::hold);
+            if (written.section().keptBytes() <= MOST_KEPT_BYTES && mayRepeat(group, written.externals())) {
+                group.written = written;
             }
         }
+    }
+
+    /** Leaves it to the caller to hold the externals. */
+    private static ObjectGroup.Written writeSection(ObjectGroup group, ShardExternals externals, ImageWriter out) {
+        var noted = new NotedExternals(externals, new ArrayList<>());
+        Section section = out.writeSection(() -> writeMembers(group, noted, externals.held(), out));
+        return new ObjectGroup.Written(section, List.copyOf(noted.toHold));
     }
 
     /** How a shared part is written depends on the rest of the image. Pages and spools keep their own account of what is stored. */
@@ -205,8 +225,8 @@ public final class PopulationImage {
         }
     }
 
-    /** Lists the externals that are written. */
-    private record NotedExternals(Externals externals, List<Object> written) implements Externals {
+    /** Lists the externals that must be held, instead of holding them. */
+    private record NotedExternals(ShardExternals externals, List<Object> toHold) implements Externals {
         @Override
         public boolean isExternal(Class<?> type) {
             return externals.isExternal(type);
@@ -214,8 +234,10 @@ public final class PopulationImage {
 
         @Override
         public void write(Object external, ImageWriter out) {
-            written.add(external);
-            externals.write(external, out);
+            if (ShardExternals.needsHolding(external)) {
+                toHold.add(external);
+            }
+            externals.writeName(external, out);
         }
 
         @Override

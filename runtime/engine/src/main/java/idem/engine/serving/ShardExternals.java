@@ -35,6 +35,10 @@ record ShardExternals(Population population, Services services, CellWriter held,
     @Override
     public void write(Object external, ImageWriter out) {
         hold(external);
+        writeName(external, out);
+    }
+
+    void writeName(Object external, ImageWriter out) {
         switch (external) {
             case Stub stub -> {
                 var outbox = (Outbox) stub.outlet();

@@ -64,6 +64,9 @@ final class ShardImage {
         public void write(Draft draft) {
             parts.sends.write(draft.out);
             parts.post.write(draft.held, draft.out);
+            if (parts.world.tuning().auditsIdleObjects()) {
+                PopulationImage.auditIdleGroups(parts.population, parts.services);
+            }
             PopulationImage.write(parts.population, parts.services, draft.held, draft.out);
             TaskImage.write(parts.tasks, draft.held.producers(), draft.out);
         }

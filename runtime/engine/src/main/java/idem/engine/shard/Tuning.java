@@ -16,6 +16,8 @@ import idem.engine.snapshot.Paging;
  * @param eagerInterims whether interim checkpoints are taken far more often than they pay, as a test. Short runs then
  *     restore from them too. It is off since it only costs time, which was not measured; turn it on to test a change to
  *     recovery or moves. See journal/interim-checkpoints.md.
+ * @param auditsIdleObjects whether checkpoints read idle objects after all, and fail if one has changed. That finds a change
+ *     which nothing noted. It is off since it costs all that is saved; the simulator turns it on. See journal/idle-objects-in-checkpoints.md.
  */
 public record Tuning(
         long sliceNs,
@@ -24,21 +26,27 @@ public record Tuning(
         long queueBytes,
         boolean roundTrips,
         boolean eagerInterims,
+        boolean auditsIdleObjects,
         Paging paging) {
     public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
-        this(sliceNs, 0, pollQuantum, queueBytes, roundTrips, false, Paging.on(1));
+        this(sliceNs, 0, pollQuantum, queueBytes, roundTrips, false, false, Paging.on(1));
     }
 
     public Tuning withEagerInterims() {
-        return new Tuning(sliceNs, briefTurnNs, pollQuantum, queueBytes, roundTrips, true, paging);
+        return new Tuning(sliceNs, briefTurnNs, pollQuantum, queueBytes, roundTrips, true, auditsIdleObjects, paging);
+    }
+
+    public Tuning withAuditOfIdleObjects() {
+        return new Tuning(sliceNs, briefTurnNs, pollQuantum, queueBytes, roundTrips, eagerInterims, true, paging);
     }
 
     public Tuning with(Paging other) {
-        return new Tuning(sliceNs, briefTurnNs, pollQuantum, queueBytes, roundTrips, eagerInterims, other);
+        return new Tuning(
+                sliceNs, briefTurnNs, pollQuantum, queueBytes, roundTrips, eagerInterims, auditsIdleObjects, other);
     }
 
     public Tuning withBriefTurnNs(long ns) {
-        return new Tuning(sliceNs, ns, pollQuantum, queueBytes, roundTrips, eagerInterims, paging);
+        return new Tuning(sliceNs, ns, pollQuantum, queueBytes, roundTrips, eagerInterims, auditsIdleObjects, paging);
     }
 
     /** Returns the size at which a result is cut as it is appended to, which is smaller in a small heap. */

@@ -1,6 +1,8 @@
 package idem.engine.snapshot;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +22,20 @@ public final class Section {
         this.waitingBytes = waitingBytes;
     }
 
+    public boolean hasBytesOf(Section other) {
+        return namesOf(stream).equals(namesOf(other.stream)) && namesOf(arrays).equals(namesOf(other.arrays));
+    }
+
     /** Returns the size of the copy that it keeps. */
     public long keptBytes() {
         return stream.stream().mapToLong(chunk -> chunk.length).sum();
+    }
+
+    private static List<Optional<ChunkName>> namesOf(List<? extends @Nullable Chunk> chunks) {
+        List<Optional<ChunkName>> names = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            names.add(chunk == null ? Optional.empty() : Optional.of(chunk.name));
+        }
+        return names;
     }
 }
