@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The options that suit a node's JVM, whether a local cluster or the launcher starts it. */
 public final class NodeJvm {
@@ -48,6 +49,26 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
             "-XX:CompileCommand=dontinline,idem.engine.trace.Chain::*",
             "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::add*",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.RunServer::serve",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.Server::conclude",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.Server::carryOn",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.Server::serveEntry",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.ShardExternals::*",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.PopulationImage::*",
+            "-XX:CompileCommand=dontinline,idem.engine.tasks.TaskRunner::run*",
+            "-XX:CompileCommand=dontinline,idem.engine.tasks.TaskQueue::conclude",
+            "-XX:CompileCommand=dontinline,idem.engine.futures.FutureTable::reply",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.Merge::next",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.ChannelTable::credit",
+            "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::look",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphWriter::writeReference",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphWriter::writeHead",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphReader::readReference",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.ValueWriter::writeString",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkWriter::admit",
+            // Or the program's code is compiled again in each of the engine's methods that lead to it.
+            "-XX:CompileCommand=dontinline,*-Protocol::serve*",
+            "-XX:CompileCommand=dontinline,*-Protocol::dispatch",
             // With its slow path in it, a stub would be too large to inline into a program's loop.
             "-XX:CompileCommand=dontinline,idem.engine.channels.Outbox::append",
             // Less than half the usual. Inlining what is already compiled doubled the time spent compiling, for no
@@ -67,8 +88,24 @@ public final class NodeJvm {
             "-XX:Tier4MinInvocationThreshold=200");
 
     /** Several threads run this code at once, and until it is optimized they fight over its profile's counters. */
-    private static final String SHARED_SNAPSHOTS =
-            "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot.*::*,0.05";
+    private static final List<String> SHARED_SNAPSHOTS = Stream.of(
+                    "Admission",
+                    "ArrayPage",
+                    "Column",
+                    "FieldPage",
+                    "Frontier",
+                    "IdentityHashes",
+                    "IntList",
+                    "MarkAndSweep",
+                    "ObjectTable",
+                    "Page",
+                    "Prefetcher",
+                    "Primitive",
+                    "References",
+                    "StringPage",
+                    "Value")
+            .map(prefix -> "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot." + prefix + "*::*,0.05")
+            .toList();
 
     private static final List<String> CROWDED = List.of(
             // There is too little work to repay the optimizing compiler.
@@ -99,7 +136,7 @@ public final class NodeJvm {
         List<String> options = new ArrayList<>(JvmSettings.OPTIONS);
         options.addAll(ALWAYS);
         if (cores > 1) {
-            options.add(SHARED_SNAPSHOTS);
+            options.addAll(SHARED_SNAPSHOTS);
         }
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
