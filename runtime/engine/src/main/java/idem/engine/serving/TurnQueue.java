@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TurnQueue {
     private static final int OBJECTS_ASKED_FOR_PHASE = 4;
+    private static final int OBJECTS_PREFETCHED = 16;
 
     private final ArrayDeque<ActiveObject> turns = new ArrayDeque<>();
     private final ArrayDeque<ActiveObject> fed = new ArrayDeque<>();
@@ -28,6 +29,12 @@ final class TurnQueue {
 
     /** Whether an object from {@link #turns} is having its turn. */
     private boolean isFeeding;
+
+    private int untilPrefetch;
+
+    /** Keeps the JIT from leaving the reads of {@link #prefetch} out. */
+    @SuppressWarnings("unused")
+    private int prefetched;
 
     /** Takes an object that never runs. */
     TurnQueue(ActiveObject nobody) {
@@ -72,6 +79,9 @@ final class TurnQueue {
     /** Removes the object whose turn it is. */
     @Nullable
     ActiveObject beginTurn() {
+        if (--untilPrefetch <= 0) {
+            prefetch(fed.isEmpty() ? turns : fed);
+        }
         ActiveObject object = fed.pollFirst();
         isFeeding = object == null && !turns.isEmpty();
         if (isFeeding) {
@@ -98,6 +108,23 @@ final class TurnQueue {
     FutureName phase() {
         FutureName ofTurns = earliest(turns.descendingIterator(), earliest(turns.iterator(), null));
         return fed.isEmpty() ? ofTurns : earliest(fed.iterator(), ofTurns);
+    }
+
+    /** Reads what the next few turns will begin with. The processor overlaps the cache misses of a loop that does little else. */
+    private void prefetch(ArrayDeque<ActiveObject> queue) {
+        untilPrefetch = Math.min(queue.size(), OBJECTS_PREFETCHED);
+        if (untilPrefetch < OBJECTS_PREFETCHED / 4) {
+            return;
+        }
+        int sum = 0;
+        Iterator<ActiveObject> objects = queue.iterator();
+        for (int left = untilPrefetch; left > 0; left--) {
+            ActiveObject object = objects.next();
+            sum += (int) object.history + (object.state instanceof Record ? 1 : 0);
+            sum += object.inboxes.length > 0 && object.inboxes[0].isEmpty() ? 1 : 0;
+            sum += object.suspended == null ? 0 : object.suspended.method();
+        }
+        prefetched = sum;
     }
 
     private static @Nullable FutureName earliest(Iterator<ActiveObject> objects, @Nullable FutureName soFar) {
