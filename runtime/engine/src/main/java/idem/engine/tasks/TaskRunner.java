@@ -36,6 +36,7 @@ public final class TaskRunner implements Dispatcher {
     private static final int MOST_TIMED_TOGETHER = 32;
 
     private static final long TIMED_TOGETHER_NS = 4_000;
+    private static final long TINY_NS = 500;
 
     private final LoadedProgram program;
     private final TaskSource queue;
@@ -109,7 +110,7 @@ public final class TaskRunner implements Dispatcher {
     /**
      * Runs a task in the turn of its caller, which has just been suspended to wait for it, unless it may take long. Its result is
      * then read while it is in the cache, and is garbage before any collection. If the slice ends first, the task is suspended as
-     * any other is.
+     * any other is. Tasks that cost less than a suspension are followed by a few more, which the caller is likely to read next.
      */
     public void runIfBrief(OwnTask task) {
         if (task.run == null || task.execution != null || !queue.costs.areShorterThan(sliceNs / LOOKS_PER_SLICE)) {
@@ -117,15 +118,23 @@ public final class TaskRunner implements Dispatcher {
         }
         Activity caller = Activity.currentOrNull();
         strand = ContinuationContext.current();
-        boolean timed = steps % MOST_TIMED_TOGETHER == 0 || !queue.costs.areShorterThan(TIMED_TOGETHER_NS);
-        long startNs = timed ? nanoClock.getAsLong() : 0;
-        int[] reply = run(task);
-        if (timed) {
-            charge(task, reply, nanoClock.getAsLong() - startNs);
+        long startNs = nanoClock.getAsLong();
+        int most = queue.costs.areShorterThan(TINY_NS) ? MOST_TIMED_TOGETHER : 1;
+        Task last = task;
+        int[] reply = null;
+        int count = 0;
+        for (Task next = task;
+                next != null && count < most && !next.awaited && next.execution == null;
+                next = queue.first()) {
+            last = next;
+            count++;
+            reply = run(next);
+            if (reply == null) {
+                break;
+            }
+            finish(next, reply);
         }
-        if (reply != null) {
-            finish(task, reply);
-        }
+        charge(last, reply, (nanoClock.getAsLong() - startNs) / (reply == null ? 1 : count));
         Activity.enter(caller);
     }
 
