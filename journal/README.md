@@ -107,6 +107,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
+- [what-a-turn-costs](what-a-turn-costs.md): the order of turns, the JIT's and the collector's options, and the small programs' times.
 - [a-task-is-one-object](a-task-is-one-object.md): tasks without cells, and which of their words checkpoints store.
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.

@@ -22,6 +22,7 @@ With only these two, the collector fell from 154 to 117 ns a request, and its yo
 
 Waiting tasks are in sorted runs, and only the runs are in a tree (`BackgroundTasks`). Brief tasks are timed 32 at a time.
 One object that starts 40 million tasks of one `long`, a thousand at a time, and reads them took 9.6 s on one node. Before, it had not finished after 115 s.
+Running 32 such tiny ones for each suspension of the caller made that 8.3 s, or 130 ns of a worker for each. The budget was 70.
 
 **A replay needs the cells.** A restored shard compares its futures with what others saw of them, and results wait for that. A task with no cell would look like one that will never have a value.
 So every unfinished task gets its cell before a sighting is heard, and new ones get theirs at once while any is awaited. A task that has finished by then is compared when its future is sent, as before (`DivergenceTest.ofAValueThatIsSentLate`).

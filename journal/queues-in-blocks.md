@@ -74,6 +74,8 @@ The receiver applies it to the row, or queues it as an entry behind unserved wor
 The receiver checks a segment as today, **by each channel's position and hash**, copies it into a block, and lets the batch go. That copy costs 1 ns (measured), and no queue holds a batch any more.
 
 ## Serving
+*Of this section, fed objects and longer runs were built. [Another page](what-a-turn-costs.md) says why the rest was not.*
+
 A *cohort* is a range of slots whose objects have one class. Ready objects are bits, and one loop, generated for the class, sweeps a cohort in order. So a call to many objects alike is served as one pass over adjacent memory,
 and no step visits an object without work. Objects that a turn has just fed go next, while their words are in the cache. Others go in the order of waking, and the rule on phases stays.
 
@@ -94,6 +96,8 @@ It must follow a run across blocks, or every cut would cost a round.
 A round may take 32 requests a sender, or 32,768 if that is more. The sort took 1.1 to 1.6 ns (measured). Only the object's own core sorts: at 25 ns, `million`'s busiest book needs 13 s of 180 (computed).
 
 ## Tasks
+*Slabs were not built: [a task is one object](a-task-is-one-object.md).*
+
 Consecutive tasks of one function share a *slab*: up to 512 of them, or 64 KiB, with one array of arguments and one of results. The program's future is a small handle with the slab and an index, and is never written again. It gets a `Cell` only
 if it is put in a message. The queue holds a slab until all its tasks have finished. After that the collector frees it with its last handle. A checkpoint seals a slab's arguments as they lie, and the results that [must be stored](staggered-checkpoints.md).
 It compacts a slab that is mostly dead in place, keeping each task's index, since handles don't change. A task that is awaited runs first, and then the rest of its slab for up to a slice, so the cohort's other objects need not suspend.

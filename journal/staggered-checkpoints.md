@@ -44,6 +44,8 @@ Nothing is left out of an interim checkpoint, of a child's or a reply's channel,
 left out after the other's were dropped as repeats, and the second would then resume beyond a gap.
 
 ## Groups that have not changed
+*For objects, this was [built in another way](idle-objects-in-checkpoints.md), which needs no versions.*
+
 A group's image may be named in place of being written only if all of these hold:
 
 - **Nothing was left out of it.** The next checkpoint's `covered` lets the sender trim those words, so it must store them, even if nothing has touched the group.
