@@ -45,6 +45,9 @@ Of a live gigabyte, 620 MB were arrays of bytes and 310 MB arrays of ints. The p
 
 Neither lowered the total, so neither was kept. What is promoted lives for an epoch or a period, which is longer than any young generation that fits.
 
+**None of this has been seen at a million objects.** We tried 8 periods of `million-short` on four nodes of 16 GiB, on a quiet VM of 32 cores without AVX-512, before and after the first of these changes (`1992cd94`, `1e9ef61d`).
+Three runs were stopped by our limit of 90 s, each having kept only about 15 cores busy. The next three ended without results, for a reason that we did not record.
+
 ## The small programs
 A quiet VM of 32 cores without AVX-512, nodes of 4 GiB, `47c79f92` and `638ed3fb` in turn. The latter has queues in blocks and the first three changes above, but not the JIT's options. Seconds from submission, with the same bytes:
 
