@@ -62,7 +62,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
-- [store-for-terabytes](store-for-terabytes.md): a design, not yet built, for blobs as lists of chunks and for one list of each run's results.
+- [store-for-terabytes](store-for-terabytes.md): a design, partly built, for blobs as lists of chunks and for one list of each run's results.
+- [results-in-pieces](results-in-pieces.md): a result's chunks are recorded as they fill, so it may outgrow any heap.
+- [an-old-cluster](an-old-cluster.md): what 100,000 results cost, and why they are still in the voters' heaps.
 
 ## Placement
 - [partition-by-shape](partition-by-shape.md): cutting the graph into shards before anything has run.
@@ -111,6 +113,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-task-is-one-object](a-task-is-one-object.md): tasks without cells, and which of their words checkpoints store.
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
+- [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
@@ -118,6 +121,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
+- [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
 - [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
 - [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.

@@ -119,6 +119,11 @@ public record Ledger(
         return blobs.values().stream().map(this::locate).toList();
     }
 
+    /** Does as {@link #durableBlobs}, but leaves out the input that is kept only in case a later run has the same. */
+    public List<BlobRef> neededBlobs() {
+        return withoutInputOf(run -> !run.isRunning()).durableBlobs();
+    }
+
     /** Lists the blobs of the running runs' committed checkpoints and fallbacks, each once. */
     public List<BlobRef> layers() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
@@ -138,15 +143,6 @@ public record Ledger(
                 .flatMap(Fallback::blobs)
                 .map(BlobRef::sha256)
                 .collect(Collectors.toSet());
-    }
-
-    /** Returns every holder that {@link #durableBlobs} lists for some content, since repair relies on any of them. */
-    public List<Integer> holdersOf(String sha256) {
-        return namedBlobs()
-                .filter(blob -> blob.sha256().equals(sha256))
-                .flatMap(blob -> locate(blob).holders().stream())
-                .distinct()
-                .toList();
     }
 
     private Stream<BlobRef> namedBlobs() {
@@ -230,7 +226,7 @@ public record Ledger(
         Ledger next = with(advanced);
         return advanced.isRunning()
                 ? next
-                : next.withoutOldInput(advanced.id()).withoutUnwantedMoves().withoutOldTraces(advanced.id());
+                : next.withoutOldInput(advanced.id()).withoutUnwantedMoves(this).withoutOldTraces(advanced.id());
     }
 
     /** The input of the latest runs to have stopped stays, so that a run with much the same need not send it again. */
@@ -241,8 +237,12 @@ public record Ledger(
                 .sorted(Comparator.comparing(id -> id != justStopped))
                 .skip(INPUTS_KEPT)
                 .collect(Collectors.toSet());
+        return withoutInputOf(run -> old.contains(run.id()));
+    }
+
+    private Ledger withoutInputOf(Predicate<RunRecord> chosen) {
         List<RunRecord> next = runs.stream()
-                .map(run -> old.contains(run.id()) ? run.with(run.state().withInput(List.of())) : run)
+                .map(run -> chosen.test(run) ? run.with(run.state().withInput(List.of())) : run)
                 .toList();
         return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }
@@ -262,11 +262,24 @@ public record Ledger(
         return new Ledger(version, era, lastRun, roster, next, moved, pieces);
     }
 
-    /** A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes. */
-    private Ledger withoutUnwantedMoves() {
+    /**
+     * A run that stops no longer needs its plan and initial state, but another run may have stored the same bytes.
+     * Finding that out takes a pass over all results, which is spared unless repair has moved some of them.
+     */
+    private Ledger withoutUnwantedMoves(Ledger before) {
+        if (before.countMovedBesideResults() == countMovedBesideResults()) {
+            return this;
+        }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
         return new Ledger(version, era, lastRun, roster, runs, wanted, pieces);
+    }
+
+    private long countMovedBesideResults() {
+        return runs.stream()
+                .flatMap(RunRecord::blobsBesideResults)
+                .filter(blob -> moved.containsKey(blob.sha256()))
+                .count();
     }
 
     private Map<String, List<Integer>> move(Entry.Move move) {

@@ -1,6 +1,7 @@
 package idem.engine.calls;
 
 import idem.api.spi.NamedFuture;
+import idem.verifier.program.ValueTooLargeError;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +34,8 @@ public final class WordList extends WordWriter {
 
     @Override
     protected void makeRoom(int more) {
-        words = Arrays.copyOf(words, Math.max(endAfter(more), 2 * end + 16));
+        ValueTooLargeError.requireFits(endAfter(more));
+        words = Arrays.copyOf(words, Math.clamp(2L * end + 16, endAfter(more), ValueTooLargeError.MOST_WORDS));
     }
 
     @Override

@@ -96,7 +96,7 @@ public final class Coordinator {
      * @param absent the nodes that are not live, but may return
      */
     public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
-        results.seeSaved(state.results());
+        results.see(state);
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;
@@ -127,6 +127,7 @@ public final class Coordinator {
             var views = new Views(state, pool.live(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
+            scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
             broadcaster.announce(views, previous, checkpointWanted);
         }
