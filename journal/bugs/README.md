@@ -41,6 +41,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dead-arrays-fill-the-heap](dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
 - [dead-children-fill-the-references-heap](dead-children-fill-the-references-heap.md): Children that nobody held filled the reference's heap.
 - [dead-childrens-state-fills-the-heap](dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
+- [dead-spare-blocks-new-seats](dead-spare-blocks-new-seats.md): A spare that died while it opened its seat blocked all other replacements.
 - [deep-operand-stack-fails-on-a-cluster](deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Fallback;
 import idem.engine.run.RunCommand;
@@ -207,12 +209,35 @@ class RentedMachinesTest {
     }
 
     @Test
+    void aSpareThatVanishesBeforeItHasTakenItsSeatHoldsUpNoOther() {
+        var scene = new Scene(Periods.on(8, 600), 8, 1);
+        World world = scene.world;
+        List<Server> spares = scene.spares();
+        List<Server> others = spares.subList(1, spares.size());
+        others.forEach(other -> setDraining(scene, other, true));
+        spares.getFirst().logDelayNs = Scene.seconds(60);
+        Server lost = scene.followers().getFirst();
+        world.destroy(lost);
+        scene.pass(2);
+        others.forEach(other -> setDraining(scene, other, false));
+
+        world.destroy(spares.getFirst());
+
+        scene.await("a new voter", 3, () -> !scene.voters().contains(lost));
+    }
+
+    @Test
     void fourServersInThreeZonesKeepOneSeatInEach() {
         var scene = new Scene(Periods.on(2, 20), Conditions.standard(4), new Fleet(4, 3), 1);
 
         scene.finish();
 
         assertThat(scene.voters()).extracting(voter -> voter.zone).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    private static void setDraining(Scene scene, Server server, boolean draining) {
+        var done = scene.simulation.client.ask(new Request.Drain(server.address, draining), Reply.Done.class);
+        scene.await("the answer", 5, done::isDone);
     }
 
     private static ExecutionState course(World world) {

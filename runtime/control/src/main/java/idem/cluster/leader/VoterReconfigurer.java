@@ -76,6 +76,9 @@ final class VoterReconfigurer {
     private List<VoterId> seats;
     private boolean changing;
     private @Nullable VoterId offered;
+    /** Completes when the node has answered the latest offer. */
+    private volatile CompletableFuture<?> offerAnswered = CompletableFuture.completedFuture(null);
+
     private long offeredAtMs;
     private long offeredServedAtMs;
     private long retryAtMs;
@@ -250,6 +253,10 @@ final class VoterReconfigurer {
      * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
      */
     private void abandonDeadOffer(Roster roster) {
+        if (offered != null && !isLive(offered, roster)) {
+            // Until the node has answered, nothing is logged, and the offer can simply be given up.
+            offerAnswered.completeExceptionally(new IOException(offered.address() + " is suspected"));
+        }
         if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS, offered)) {
             LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
@@ -378,8 +385,7 @@ final class VoterReconfigurer {
     private CompletableFuture<?> offer(VoterId seat) {
         CompletableFuture<?> noted =
                 seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
-        CompletableFuture<?> taken =
-                noted.thenCompose(_ -> calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER));
+        CompletableFuture<?> taken = noted.thenCompose(_ -> sendOffer(seat));
         if (!addresses().contains(seat.address())) {
             taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
         }
@@ -389,6 +395,13 @@ final class VoterReconfigurer {
                 ? taken.thenComposeAsync(
                         _ -> Quorum.confirmsLeader(term.voter(), term.leader().term(), calls), term.loop())
                 : taken;
+    }
+
+    private CompletableFuture<Reply> sendOffer(VoterId seat) {
+        CompletableFuture<Reply> answer = calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER)
+                .copy();
+        offerAnswered = answer;
+        return answer;
     }
 
     private void forgetPartner() {

@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Copies a committed checkpoint's layer again as soon as it has lost a holder. Its shard writes it anew for the next commit, but
@@ -33,8 +33,13 @@ final class LayerRepairer {
     /** The disks that have failed to take a layer, which are tried again only when no other is left. */
     private final Map<String, Set<Integer>> failures = new HashMap<>();
 
-    private final Set<String> copying = new HashSet<>();
+    /** The disks that are being sent a layer, by its hash. */
+    private final Map<String, Set<Integer>> copying = new HashMap<>();
+
     private Set<String> fallbackLayers = Set.of();
+    /** Whether several holders have gone since the layers were written. */
+    private boolean underChurn;
+
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
     LayerRepairer(Disks disks, BlobCatalogue catalogue, Operation<?> life) {
@@ -55,10 +60,20 @@ final class LayerRepairer {
             Set<String> ofFallbacks,
             Set<String> durable) {
         fallbackLayers = ofFallbacks;
+        underChurn = layers.values().stream()
+                        .filter(layer -> !ofFallbacks.contains(layer.sha256()))
+                        .flatMap(layer -> layer.holders().stream())
+                        .filter(disk -> !disks.policy().isLive(disk))
+                        .distinct()
+                        .count()
+                > 1;
         surveyed.forEach(survey -> review(survey, layers.keySet(), durable));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
         failures.keySet().retainAll(layers.keySet());
+        // A copy to a disk that has gone would keep its layer waiting until the request timed out.
+        copying.values().forEach(targets -> targets.removeIf(disk -> !disks.isLive(disk)));
+        copying.values().removeIf(Set::isEmpty);
         catalogue.layerCopies(copies.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
 
@@ -89,22 +104,27 @@ final class LayerRepairer {
         while (unreviewed.hasNext() && copying.size() < COPIES_AT_ONCE && !life.result.isDone()) {
             BlobRef layer = unreviewed.next();
             List<Integer> live = liveHolders(layer);
-            if (!live.isEmpty() && !copying.contains(layer.sha256())) {
+            if (!live.isEmpty()) {
+
                 Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
                 List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
                         .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
                         .toList();
-                targetOf(layer).additions(live, candidates).stream()
-                        .findFirst()
-                        .ifPresent(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
+                List<Integer> expected = Stream.concat(
+                                live.stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
+                        .toList();
+                targetOf(layer)
+                        .additions(expected, candidates)
+                        .forEach(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
             }
         }
     }
 
     private void copy(BlobRef layer, Disk target) {
-        copying.add(layer.sha256());
+        add(copying, layer.sha256(), target.id());
         life.when(disks.ask(target, new BlobRequest.ReplicateLayer(layer), Repairer.timeToCopy(layer)), answer -> {
-            copying.remove(layer.sha256());
+            copying.computeIfPresent(
+                    layer.sha256(), (_, targets) -> targets.remove(target.id()) && targets.isEmpty() ? null : targets);
             add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
             copyMore();
         });
@@ -113,7 +133,7 @@ final class LayerRepairer {
     private CopyRule targetOf(BlobRef layer) {
         return fallbackLayers.contains(layer.sha256())
                 ? disks.policy().repairedFallback()
-                : disks.policy().repairedCheckpoint();
+                : disks.policy().repairedCheckpoint(underChurn);
     }
 
     private List<Integer> liveHolders(BlobRef layer) {

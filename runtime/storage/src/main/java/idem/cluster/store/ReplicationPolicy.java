@@ -32,6 +32,7 @@ public final class ReplicationPolicy {
     public static final ReplicationPolicy EMPTY = new ReplicationPolicy(List.of(), 0, 0);
 
     private static final int LEAST_COPIES = 3;
+    private static final int MOST_NODES_PER_VOTER = 5;
     private static final String ANY_LACK =
             "fewer than %d machines can store any more (%s); free some space, or add nodes";
     private static final String STAYING_LACK =
@@ -55,6 +56,7 @@ public final class ReplicationPolicy {
     private final CopyRule undrainedCheckpoint;
     private final CopyRule drainedCheckpoint;
     private final CopyRule repairedCheckpoint;
+    private final CopyRule checkpointUnderChurn;
     private final CopyRule securedFallback;
     private final CopyRule repairedFallback;
     private final boolean thin;
@@ -111,6 +113,8 @@ public final class ReplicationPolicy {
         Goal stayingLayers = ofLive(Site::stays, 2, STAYING_LACK);
         drainedCheckpoint = rule(stayingLayers);
         repairedCheckpoint = rule(layerZones, stayingLayers, anyLayers);
+        boolean fewNodes = count(Site::live, domainOf) <= MOST_NODES_PER_VOTER * voters;
+        checkpointUnderChurn = rule(ofLive(stayingVoter, fewNodes ? 1 : 0, VOTER_LACK), layerZones, stayingLayers, anyLayers);
 
         Goal serverZones = inZones(stayingServer, 2);
         Goal serverLayers = ofLive(stayingServer, 2, STAYING_LACK);
@@ -211,9 +215,12 @@ public final class ReplicationPolicy {
         return shelf instanceof RetentionClass.Checkpoint ? checkpointTarget : target;
     }
 
-    /** Returns the copies that repair keeps of a committed checkpoint's layer. */
-    CopyRule repairedCheckpoint() {
-        return repairedCheckpoint;
+    /**
+     * Returns the copies that repair keeps of a committed checkpoint's layer. Machines may go faster than they are missed, so {@code
+     * underChurn} a voter gets one too, unless the voters are too few to take everybody's.
+     */
+    CopyRule repairedCheckpoint(boolean underChurn) {
+        return underChurn ? checkpointUnderChurn : repairedCheckpoint;
     }
 
     CopyRule repairedFallback() {
