@@ -38,6 +38,9 @@ Let the checkpoints be those of epoch *r*, and let shard L get a new owner in a 
 
 **A bug on the way.** A host that missed the view of *r* made its shards in *e*, and they reported for *r*. Two of 2,300 existing schedules stuck on that.
 
+**Another.** On real nodes that were overloaded, a round was carried through a dozen losses. Its layers were in no ledger, so nothing repaired them, and it then committed some that had no holder left.
+A round is now abandoned once one of its layers has lost two holders. Having the shard store that layer again would keep the round, but it no longer has the bytes.
+
 ## What is left
 - Futures are forgotten, and a run ends, only by full commits. Those need a gap between losses as long as a restore and a checkpoint. A run that is full or finished has little to store, so 2 s was enough.
 - A new leader that finds a node lost does not know of the call, and abandons the epoch.

@@ -16,7 +16,7 @@
 
 Waiting until a layer has only one copy left would spare the copying after a single loss. But a loss takes a second to notice, so that would leave under a second at this pace.
 
-On four cores that was not enough. Overload stretched verdicts to 13 s, so copies went to machines that had gone, and a layer then waited for that request to time out. Now a copy to a suspected disk is given up, a layer's missing copies
+On four cores, overload stretched verdicts to 13 s. A copy may then go to a machine that has gone, and its layer would wait for that request to time out. We reasoned so, and did not measure the gain. Now a copy to a suspected disk is given up, a layer's missing copies
 are made side by side, and in a cluster of up to 25 every layer goes to a voter once two holders of any are lost.
 
 **What is left.** A node takes no layer of over a sixteenth of its heap, since a repair holds a whole blob. A loss also abandoned the open epoch, until [partial commits](../partial-commits.md).

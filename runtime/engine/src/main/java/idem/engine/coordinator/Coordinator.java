@@ -266,6 +266,11 @@ public final class Coordinator {
 
     /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
     private void commitSurvivors(EpochContext now) {
+        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))) {
+            // Moving nothing abandons the epoch.
+            proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
+            return;
+        }
         scheduler.completed(
                 nanoClock.getAsLong(),
                 now.epoch().longestSnapshotNs(),

@@ -96,6 +96,18 @@ final class OpenEpoch {
                 < participants;
     }
 
+    /**
+     * Says whether a layer that has been reported has since lost its last holder, or more than one. Repair knows only of committed
+     * layers, so committing it could put a checkpoint that is lost in the place of one that is not.
+     */
+    boolean hasFrailLayer(Set<Integer> liveDisks) {
+        return checkpoints.values().stream()
+                .flatMap(checkpoint -> checkpoint.layer().layers().stream())
+                .filter(layer -> layer.epoch() == course.checkpointEpoch())
+                .map(layer -> layer.blob().holders())
+                .anyMatch(holders -> holders.stream().filter(liveDisks::contains).count() < Math.max(1, holders.size() - 1));
+    }
+
     /** Returns each shard's part in the commit of the complete epoch. */
     List<NewLayers> layers() {
         return IntStream.range(0, course.shards().size())
