@@ -27,5 +27,5 @@ The rules for stale disks ask the addresses of seats, and not the roster, so the
 Views carry only the records that changed, and so can't say that one has gone. Rather than tombstones, a node that is from before an erasure is sent the whole roster.
 
 ## One slow node
-A node ten times slower made `Pipeline` take 2.77 times as long. Its slowness was capped at three, and was forgotten within seconds of its being relieved. Lifting both gave 1.58, on a run of 30 s.
-It still keeps one shard: a shard that has only ever run there seems heavy, and its node seems normal. Telling those apart needs a comparison of what moved shards cost before and after.
+A node ten times slower made `Pipeline` take 2.77 times as long. Its slowness was capped at three, and was forgotten within seconds of its being relieved. Lifting both (`570f9859`) gave 1.58 on that run of 30 s, but 3.07 on one of a minute, so the gain is not shown.
+The node kept one shard: a shard that has only ever run there seems heavy, and its node seems normal. Telling those apart needs a comparison of what moved shards cost before and after.

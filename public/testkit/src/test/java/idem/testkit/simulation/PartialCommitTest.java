@@ -55,7 +55,7 @@ public class PartialCommitTest {
     }
 
     @Test
-    void afterManyLossesACommitHasFewLayersAndEachHasItsCopies() {
+    void aRoundWhoseLayersHaveLostTheirHoldersIsAbandoned() {
         var script = new Script(scenarios(40), 20, 40);
         Cluster cluster = script.cluster;
         assertThat(script.reachesCallForCheckpoints()).isTrue();
@@ -74,8 +74,8 @@ public class PartialCommitTest {
         assertThat(script.state().course().shards())
                 .as("an image, values and batches")
                 .allMatch(shard -> shard.checkpoint().size() <= 3);
-        List<Integer> lost = cluster.slandered.stream().map(node -> node.machine.disk.id).toList();
-        assertThat(script.state().course().layersInUse()).allMatch(layer -> layer.blob().holders().stream().filter(lost::contains).count() <= 1);
+        assertThat(script.state().course().layersInUse())
+                .allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION);
     }
 
     public static List<String> ofRequests() {

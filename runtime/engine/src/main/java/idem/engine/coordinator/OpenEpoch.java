@@ -105,7 +105,8 @@ final class OpenEpoch {
                 .flatMap(checkpoint -> checkpoint.layer().layers().stream())
                 .filter(layer -> layer.epoch() == course.checkpointEpoch())
                 .map(layer -> layer.blob().holders())
-                .anyMatch(holders -> holders.stream().filter(liveDisks::contains).count() < Math.max(1, holders.size() - 1));
+                .anyMatch(holders ->
+                        holders.stream().filter(liveDisks::contains).count() < Math.max(1, holders.size() - 1));
     }
 
     /** Returns each shard's part in the commit of the complete epoch. */

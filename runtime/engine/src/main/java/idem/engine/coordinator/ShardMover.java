@@ -96,7 +96,11 @@ final class ShardMover {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
-                now.course().epoch(), moves, checkpointing && now.epoch().hasSurvivorsOf(moves) && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))));
+                now.course().epoch(),
+                moves,
+                checkpointing
+                        && now.epoch().hasSurvivorsOf(moves)
+                        && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))));
     }
 
     void abandonMoves() {

@@ -114,7 +114,8 @@ public final class ReplicationPolicy {
         drainedCheckpoint = rule(stayingLayers);
         repairedCheckpoint = rule(layerZones, stayingLayers, anyLayers);
         boolean fewNodes = count(Site::live, domainOf) <= MOST_NODES_PER_VOTER * voters;
-        checkpointUnderChurn = rule(ofLive(stayingVoter, fewNodes ? 1 : 0, VOTER_LACK), layerZones, stayingLayers, anyLayers);
+        checkpointUnderChurn =
+                rule(ofLive(stayingVoter, fewNodes ? 1 : 0, VOTER_LACK), layerZones, stayingLayers, anyLayers);
 
         Goal serverZones = inZones(stayingServer, 2);
         Goal serverLayers = ofLive(stayingServer, 2, STAYING_LACK);
