@@ -28,7 +28,7 @@ all of which was compiled twenty times sooner for the sake of its pages.
 | no inlining of generated loops, nor across the engine's seams | 4.9 to 4.3, with the log's own cost |
 | **the same, and only the code of pages is compiled early** | **6.1 to 2.7, and 7.1 to 3.6** |
 
-Those runs went from 21.3 to 18.2 s and from 23.1 to 19.0. Workers' time fell in one and rose by 4% in the other. `turnover`, for which pages are compiled early, was not run again.
+Those runs went from 21.3 to 18.2 s and from 23.1 to 19.0. Workers' time fell in one and rose by 4% in the other. A cut of `turnover` with a million customers took 5.9 and 6.3 s, against 6.4 and 8.0 with all of `snapshot` compiled early.
 
 A node also keeps the classes of its latest program for the next run (`plan/ProgramCache`), unless a shard has met an error. We did not measure that; an earlier trial put it at up to 10 ns a request.
 
@@ -44,6 +44,9 @@ Of a live gigabyte, 620 MB were arrays of bytes and 310 MB arrays of ints. The p
 | promotion at once, compact headers, and less compaction | 37 |
 
 Neither lowered the total, so neither was kept. What is promoted lives for an epoch or a period, which is longer than any young generation that fits.
+
+With all of this, queues in blocks, the new loop compiler and a larger young generation together, a sixteenth of `million-short` on two nodes went from 494 to 330 ns a request. An eighth of `evening` went from 1,810 to 1,350 outside its sampling,
+of which the JIT still has 415, and the nodes' start and timers 236. Each is one run.
 
 **None of this has been seen at a million objects.** We tried 8 periods of `million-short` on four nodes of 16 GiB, on a quiet VM of 32 cores without AVX-512, before and after the first of these changes (`1992cd94`, `1e9ef61d`).
 Three runs were stopped by our limit of 90 s, each having kept only about 15 cores busy. The next three ended without results, for a reason that we did not record.
