@@ -86,6 +86,7 @@ public class DivergenceTest {
                 "withLargeResults",
                 "ofASlowValue",
                 "ofAValueThatIsSentLate",
+                "ofAValueThatIsPublishedFirst",
                 "withoutAValue",
                 "ofRequestsAcrossAPartialCommit",
                 "ofChildrenAcrossAPartialCommit",
@@ -138,7 +139,18 @@ public class DivergenceTest {
 
     /** The replay's task ends before the reader's sighting has come, and its future is sent long after. */
     public static String ofAValueThatIsSentLate() {
-        var script = new Script(Workload.sized(Secretive.class), 5, 2).withoutCheckpoints();
+        return replayAheadOfSightings(new Script(Workload.sized(Secretive.class), 5, 2).withoutCheckpoints());
+    }
+
+    /** The same, but the replay publishes before it sends the future. Only the reader's inbox then shows that it is behind. */
+    public static String ofAValueThatIsPublishedFirst() {
+        var script = new Script(Workload.sized(Boastful.class), 5, 2).withoutCheckpoints();
+        script.cluster.lacksCopies =
+                result -> result.name().equals("own-late") && script.state().recoveries() == 0;
+        return replayAheadOfSightings(script);
+    }
+
+    private static String replayAheadOfSightings(Script script) {
         script.runUntilSaved(1);
         Machine reader = script.machineOf("reader");
         script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 20 * Timeline.MS));
@@ -358,6 +370,26 @@ public class DivergenceTest {
                         long mixed = number.get() + Mirror.grind(SLOW_STEPS / 2);
                         reader.read(number);
                         own.publish("own-late", mixed + " " + Mirror.grind());
+                    })
+                    .run();
+        }
+    }
+
+    /** As {@link Secretive}, but the source publishes the result long before it shows it to the reader. */
+    public static final class Boastful implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Mirror.Reader reader = wiring.create(
+                    "reader", Mirror.Reader.class, number -> read.publish("read-early", "" + number.get()));
+            Publisher own = wiring.publisher("own-*");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        var _ = Mirror.fragileNumber();
+                        Future<Long> number = Idem.task(seed -> seed + Hooks.MARK - 1, 1L);
+                        own.publish("own-late", "" + number.get());
+                        long ground = Mirror.grind();
+                        reader.read(number);
+                        own.publish("own-last", ground + " " + Mirror.grind());
                     })
                     .run();
         }

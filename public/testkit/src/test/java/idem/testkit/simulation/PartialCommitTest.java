@@ -23,6 +23,7 @@ public class PartialCommitTest {
     void theRunGoesOnFromAPartialCommit() {
         assertThat(ofRequests()).isEmpty();
         assertThat(ofValues()).isEmpty();
+        assertThat(ofRandomSchedules()).isEmpty();
     }
 
     @Test
@@ -56,6 +57,28 @@ public class PartialCommitTest {
 
     @Test
     void aRoundWhoseLayersHaveLostTheirHoldersIsAbandoned() {
+        assertThat(afterManyLosses().layersInUse()).allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION);
+    }
+
+    /** On a large cluster many losses may well miss the holders, and the patch stands for that. */
+    @Test
+    void manyLossesBeforeOneCommitAddOnlyOneLayer() throws Exception {
+        Patch never =
+                Patch.result("idem/engine/coordinator/OpenEpoch", "hasFrailLayer", new InsnNode(Opcodes.ICONST_0));
+
+        assertThat(PatchedIdem.<Integer>run(List.of(never), PartialCommitTest.class, "mostLayersAfterManyLosses"))
+                .as("an image, values and batches")
+                .isBetween(2, 3);
+    }
+
+    public static int mostLayersAfterManyLosses() {
+        return afterManyLosses().shards().stream()
+                .mapToInt(shard -> shard.checkpoint().size())
+                .max()
+                .orElseThrow();
+    }
+
+    private static ExecutionState afterManyLosses() {
         var script = new Script(scenarios(40), 20, 40);
         Cluster cluster = script.cluster;
         assertThat(script.reachesCallForCheckpoints()).isTrue();
@@ -71,11 +94,7 @@ public class PartialCommitTest {
         script.runUntil(() -> script.state().committedEpoch() > 0);
 
         assertThat(script.state().recoveries()).isEqualTo(12);
-        assertThat(script.state().course().shards())
-                .as("an image, values and batches")
-                .allMatch(shard -> shard.checkpoint().size() <= 3);
-        assertThat(script.state().course().layersInUse())
-                .allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION);
+        return script.state().course();
     }
 
     public static List<String> ofRequests() {
