@@ -14,6 +14,7 @@ import idem.cluster.store.BlobClient;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.Transport;
+import idem.engine.partition.PlacementOrder;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -87,7 +88,11 @@ final class Client {
                             uploads.stream().map(CompletableFuture::join).toList();
                     BlobRef plan = stored.getFirst();
                     var origin = new Origin("simulated", plan, code, plan, "", Build.describe(), 0, booking);
-                    RunState state = RunState.submitted(plan, stored.subList(1, stored.size()), submission.shards());
+                    // Shards are otherwise dealt out blindly, which makes more of their traffic cross the network.
+                    PlacementOrder order =
+                            submission.line().dedicated().length > 0 ? submission.line() : PlacementOrder.EMPTY;
+                    RunState state = RunState.submitted(plan, stored.subList(1, stored.size()), submission.shards())
+                            .along(order);
                     return ask(new Request.Submit(identity, origin, state), Reply.Admission.class);
                 })
                 .thenAccept(admission -> {
