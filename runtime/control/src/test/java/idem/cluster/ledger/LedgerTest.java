@@ -56,8 +56,8 @@ class LedgerTest {
                 .apply(new Entry.Move("aa", List.of(0, 1, 2)))
                 .apply(new Entry.Trim(0, Set.of("aa")));
 
-        assertThat(ledger.holdersOf("aa")).containsExactly(1, 2);
-        assertThat(ledger.holdersOf("bb")).containsExactly(0, 1);
+        assertThat(new BlobTracker().of(ledger).holdersOf("aa")).containsExactly(1, 2);
+        assertThat(new BlobTracker().of(ledger).holdersOf("bb")).containsExactly(0, 1);
     }
 
     @Test
@@ -76,6 +76,10 @@ class LedgerTest {
                 .map(BlobRef::sha256)
                 .filteredOn(name -> name.startsWith("chunk"))
                 .containsExactlyInAnyOrder("chunk-1", "chunk-4", "chunk-5");
+        assertThat(ledger.neededBlobs())
+                .map(BlobRef::sha256)
+                .contains("chunk-5")
+                .doesNotContain("chunk-1", "chunk-4");
     }
 
     @Test
@@ -144,7 +148,7 @@ class LedgerTest {
         assertThat(many.runs()).isEqualTo(few.runs());
         assertThat(many.runs().getFirst().state().results()).containsExactly(result);
         assertThat(many.moved()).containsOnlyKeys("result");
-        assertThat(many.holdersOf("result")).containsExactly(0, 1, 2, 3);
+        assertThat(new BlobTracker().of(many).holdersOf("result")).containsExactly(0, 1, 2, 3);
     }
 
     @Test
@@ -153,7 +157,7 @@ class LedgerTest {
         Ledger ledger = submit(submit(Ledger.EMPTY, "first", state), "second", state)
                 .apply(new Entry.Move("pack", List.of(3)))
                 .apply(new Entry.Advance(1, new RunCommand.Cancel()));
-        assertThat(ledger.holdersOf("pack")).contains(3);
+        assertThat(new BlobTracker().of(ledger).holdersOf("pack")).contains(3);
     }
 
     @Test

@@ -96,7 +96,7 @@ public final class Coordinator {
      * @param absent the nodes that are not live, but may return
      */
     public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
-        results.seeSaved(state.results());
+        results.see(state);
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;
@@ -267,6 +267,11 @@ public final class Coordinator {
 
     /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
     private void commitSurvivors(EpochContext now) {
+        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))) {
+            // Moving nothing abandons the epoch.
+            proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
+            return;
+        }
         scheduler.completed(
                 nanoClock.getAsLong(),
                 now.epoch().longestSnapshotNs(),

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The options that suit a node's JVM, whether a local cluster or the launcher starts it. */
 public final class NodeJvm {
@@ -24,6 +25,11 @@ public final class NodeJvm {
     private static final int YOUNG_MIB_PER_CORE = 64;
 
     private static final int LEAST_YOUNG_MIB = 192;
+
+    /** But each young collection looks at every 64 KiB of the old generation, so a large heap must have them less often. */
+    private static final int HEAP_PER_YOUNG = 8;
+
+    private static final int MOST_YOUNG_MIB_PER_CORE = 256;
 
     /** What a node with one core touches as it starts, if it has its machine to itself, and if it is one of several. */
     private static final int OWN_TOUCHED_MIB = 1792;
@@ -48,6 +54,26 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkName::of",
             "-XX:CompileCommand=dontinline,idem.engine.trace.Chain::*",
             "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::add*",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.RunServer::serve",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.Server::conclude",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.Server::carryOn",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.Server::serveEntry",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.ShardExternals::*",
+            "-XX:CompileCommand=dontinline,idem.engine.serving.PopulationImage::*",
+            "-XX:CompileCommand=dontinline,idem.engine.tasks.TaskRunner::run*",
+            "-XX:CompileCommand=dontinline,idem.engine.tasks.TaskQueue::conclude",
+            "-XX:CompileCommand=dontinline,idem.engine.futures.FutureTable::reply",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.Merge::next",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.ChannelTable::credit",
+            "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::look",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphWriter::writeReference",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphWriter::writeHead",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphReader::readReference",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.ValueWriter::writeString",
+            "-XX:CompileCommand=dontinline,idem.engine.snapshot.ChunkWriter::admit",
+            // Or the program's code is compiled again in each of the engine's methods that lead to it.
+            "-XX:CompileCommand=dontinline,*-Protocol::serve*",
+            "-XX:CompileCommand=dontinline,*-Protocol::dispatch",
             // With its slow path in it, a stub would be too large to inline into a program's loop.
             "-XX:CompileCommand=dontinline,idem.engine.channels.Outbox::append",
             // Less than half the usual. Inlining what is already compiled doubled the time spent compiling, for no
@@ -56,6 +82,8 @@ public final class NodeJvm {
             // Twice the usual. A program's loops are inlined among its sends, and reload what no longer fits in
             // registers.
             "-XX:LoopUnrollLimit=120",
+            // Netty would take a stack trace for one buffer in 128.
+            "-Dio.netty.leakDetection.level=disabled",
             // Loading classes would otherwise cause a full collection early in the first run.
             "-XX:MetaspaceSize=128m",
             // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
@@ -67,8 +95,24 @@ public final class NodeJvm {
             "-XX:Tier4MinInvocationThreshold=200");
 
     /** Several threads run this code at once, and until it is optimized they fight over its profile's counters. */
-    private static final String SHARED_SNAPSHOTS =
-            "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot.*::*,0.05";
+    private static final List<String> SHARED_SNAPSHOTS = Stream.of(
+                    "Admission",
+                    "ArrayPage",
+                    "Column",
+                    "FieldPage",
+                    "Frontier",
+                    "IdentityHashes",
+                    "IntList",
+                    "MarkAndSweep",
+                    "ObjectTable",
+                    "Page",
+                    "Prefetcher",
+                    "Primitive",
+                    "References",
+                    "StringPage",
+                    "Value")
+            .map(prefix -> "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot." + prefix + "*::*,0.05")
+            .toList();
 
     private static final List<String> CROWDED = List.of(
             // There is too little work to repay the optimizing compiler.
@@ -99,7 +143,7 @@ public final class NodeJvm {
         List<String> options = new ArrayList<>(JvmSettings.OPTIONS);
         options.addAll(ALWAYS);
         if (cores > 1) {
-            options.add(SHARED_SNAPSHOTS);
+            options.addAll(SHARED_SNAPSHOTS);
         }
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
@@ -150,9 +194,13 @@ public final class NodeJvm {
     }
 
     private static List<String> sharedHeap(int heapMiB, int cores) {
+        int youngMiB = Math.clamp(
+                heapMiB / HEAP_PER_YOUNG,
+                Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores),
+                MOST_YOUNG_MIB_PER_CORE * cores);
         return List.of(
                 "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
-                "-Xmn" + Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores)) + "m");
+                "-Xmn" + Math.min(heapMiB / 5, youngMiB) + "m");
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */

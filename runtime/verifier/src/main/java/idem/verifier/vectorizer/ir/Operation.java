@@ -43,6 +43,8 @@ public enum Operation {
     PHI,
     /** (phi) Its value once its loop has ended. */
     RESULT,
+    /** (phi, factor, addend, mask) Describes an {@link Induction}'s step, and is never computed. */
+    CONGRUENCE,
 
     ADD,
     SUBTRACT,
@@ -78,6 +80,8 @@ public enum Operation {
     DOUBLE_TO_FLOAT,
     FROM_BITS(DOUBLE),
     TO_BITS(LONG),
+    FLOAT_FROM_BITS(DOUBLE),
+    FLOAT_TO_BITS(LONG),
     EQUAL(BOOLEAN),
     LESS(BOOLEAN),
     /** Only for doubles. */

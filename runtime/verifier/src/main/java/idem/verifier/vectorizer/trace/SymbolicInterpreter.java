@@ -3,7 +3,6 @@ package idem.verifier.vectorizer.trace;
 import static idem.verifier.vectorizer.ir.Operation.EQUAL;
 import static idem.verifier.vectorizer.ir.Operation.INSTANCE_OF;
 import static idem.verifier.vectorizer.ir.Operation.NOT;
-import static idem.verifier.vectorizer.ir.Operation.SELECT;
 import static idem.verifier.vectorizer.ir.Operation.STATIC;
 
 import idem.verifier.vectorizer.ir.FieldName;
@@ -77,11 +76,7 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
             case Opcodes.GETFIELD -> heap.getField(value, fieldIn(instruction), state, effects);
             case Opcodes.ARRAYLENGTH -> new Computed(Type.INT_TYPE, heap.length(value, state, effects));
             case Opcodes.CHECKCAST -> cast(value, typeIn(instruction));
-            case Opcodes.INSTANCEOF ->
-                new Computed(
-                        Type.INT_TYPE,
-                        graph.apply(
-                                SELECT, isInstance(value, typeIn(instruction)), graph.constant(1), graph.constant(0)));
+            case Opcodes.INSTANCEOF -> walker.arithmetic.zeroOrOne(isInstance(value, typeIn(instruction)));
             case Opcodes.PUTSTATIC -> throw new NotVectorizable("it sets a static field");
             case Opcodes.NEWARRAY, Opcodes.ANEWARRAY -> throw new NotVectorizable("it makes an array");
             case Opcodes.MONITORENTER, Opcodes.MONITOREXIT -> throw new NotVectorizable("it takes a lock");
