@@ -175,11 +175,6 @@ public final class Links {
         return Math.clamp(batchesPerTurn / BATCHES_PER_SLICE, 1, MOST_SLICES_JOINED);
     }
 
-    /** Says whether its turns end with a batch or two for other nodes of a large cluster, so that one more turn costs little. */
-    public boolean sendsFewBatches() {
-        return batchesPerTurn <= 2 && coalescer.sharesWrites();
-    }
-
     public boolean hasUnflushed() {
         return !burst.isEmpty();
     }

@@ -73,9 +73,6 @@ public final class Server {
     private int fuel = FUEL_PER_LOOK;
     private boolean outOfTime;
 
-    /** The first object that came to the end of a phase in this slice. All others have done so by its next turn. */
-    private @Nullable ActiveObject firstOfNextPhase;
-
     /**
      * Makes a server.
      *
@@ -100,20 +97,15 @@ public final class Server {
         return steps;
     }
 
-    /**
-     * Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard.
-     *
-     * @param onePhase whether to stop before the next phase, so that what this one has sent leaves sooner
-     */
-    public void runSlice(int pollQuantum, boolean onePhase) {
-        firstOfNextPhase = null;
+    /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
+    public void runSlice(int pollQuantum) {
         strand = ContinuationContext.beginSlice(yieldTest, pollQuantum);
         outOfTime = false;
         looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
         try {
             Activity.enter(services);
-            while (!outOfTime && !(onePhase && firstOfNextPhase != null && firstOfNextPhase.equals(turns.peek()))) {
+            while (!outOfTime) {
                 ActiveObject object = turns.beginTurn();
                 if (object == null) {
                     break;
@@ -157,7 +149,6 @@ public final class Server {
         long firstStep = steps;
         while ((object.state != null || object.spool != null) && (object.heldBy == null || mayGoOn(object))) {
             if (channelTable.takePhaseEnd() && steps - firstStep > 1) {
-                firstOfNextPhase = firstOfNextPhase == null ? object : firstOfNextPhase;
                 population.wake(object);
                 return;
             }

@@ -104,7 +104,6 @@ public final class Shard {
     }
 
     public void receive(ValueBatch parcel, long arrivedNs) {
-        slices.hearOfValue();
         parts.tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
         parts.subscriptions.receive(
                 parcel, parcel.origin().isFencedOffBy(replays.owners()), parts.links.checkpointed(), parts.futures);

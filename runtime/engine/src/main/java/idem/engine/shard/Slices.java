@@ -20,7 +20,6 @@ final class Slices {
 
     private volatile CoreActivity.Stage stage = CoreActivity.Stage.MESSAGES;
     private boolean inTasks;
-    private boolean valueCame;
     private long enteredNs;
     /** In all, the time that went on what had come, before a slice or without one. */
     private long receivingNs;
@@ -76,11 +75,6 @@ final class Slices {
         parts.tracer.begin(nextWait(), leftNs);
     }
 
-    /** Hears that a future's value has come. Whatever waited for it is probably what the run waits for. */
-    void hearOfValue() {
-        valueCame = true;
-    }
-
     void enter() {
         enteredNs = parts.nowNs();
         parts.tracer.begin(WaitKind.MESSAGES, enteredNs);
@@ -100,8 +94,7 @@ final class Slices {
         } else if (work == Work.OBJECTS && parts.hasAwakeObjects()) {
             beginSlice(work);
             long stepsBefore = server.steps();
-            server.runSlice(parts.world.tuning().pollQuantum(), valueCame && parts.links.sendsFewBatches());
-            valueCame = false;
+            server.runSlice(parts.world.tuning().pollQuantum());
             boolean onlyComputed =
                     server.steps() == stepsBefore + 1 && parts.hasAwakeObjects() && parts.dispatch.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;
@@ -116,7 +109,7 @@ final class Slices {
                 Work.OBJECTS,
                 entered ? parts.nowNs() : startNs,
                 parts.world.tuning().longTurnNs());
-        server.runSlice(parts.world.tuning().pollQuantum(), false);
+        server.runSlice(parts.world.tuning().pollQuantum());
         computingSlices = 0;
         long nowNs = parts.nowNs();
         stage = CoreActivity.Stage.MESSAGES;

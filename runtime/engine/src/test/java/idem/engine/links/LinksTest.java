@@ -67,12 +67,10 @@ class LinksTest {
         sender.endTurn();
         sender.endTurn();
         assertThat(sender.slicesPerTurn()).isEqualTo(10);
-        assertThat(sender.sendsFewBatches()).isFalse();
 
         send(100);
         sender.endTurn();
         assertThat(sender.slicesPerTurn()).isOne();
-        assertThat(sender.sendsFewBatches()).isTrue();
     }
 
     private void assertAsks(int epoch) {
