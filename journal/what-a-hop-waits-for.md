@@ -62,3 +62,31 @@ The last five are all faster than the second row, whatever was changed, so most 
 ## Third series
 **Question.** The path mostly waits for a few slow machines, which also did worst in their warm-ups. Does placing by that score help? Do direct connections between the hubs, and ending a slice with the phase that a value has set off?
 And now that sampling is in vectors, does the placer still leave shards alone?
+
+At `e79cde5a`, with the plain loop that the check now puts in vectors, and gathering from three senders on. We allowed a run 40 s, which was too little, so these are the seconds until the 300th result, and the last bytes were not checked.
+
+| | result 300 | `tasks` | `core` | `running` | hops |
+| --- | --- | --- | --- | --- | --- |
+| everything | 38.2, 36.7 | 14.2, 13.5 | 10.3, 11.8 | 2.1, 2.3 | 6.6, 6.7 |
+| without the warm-up's scores | 36.4, 38.4 | 11.8, 6.7 | 9.7, 12.9 | 4.1, 3.7 | 8.3, 11.2 |
+| without ending a slice with its phase (`cb07b82e`) | 36.0 | 13.2 | 11.6 | 2.3 | 7.4 |
+| without direct connections between hubs | over 40 | 6.4 | 11.0 | 4.5 | 10.7 |
+| without moves | 37.9 | 2.5 | 18.4 | 3.4 | 10.3 |
+| `MaxInlineLevel=5` | 36.2 | 10.5 | 11.4 | 2.6 | 8.3 |
+| everything, under the standard faults | 41.6 | 10.4 | 11.8 | 4.0 | 9.8 |
+
+- **The scores** were used twice: hubs got fast machines, and the voters and the slowest tenth got no shards. What the path lost in `running` and hops, it gained in `tasks`, since 50 nodes then had all the policies. We kept the
+  first use and removed the second, which is in `9b892809`. The first alone has not been timed.
+- **Ending a slice with its phase** gained nothing, and was removed. Direct connections between hubs stay.
+- The run under faults had 399 of 402 results after 50 s, and its longest wait was 2.3 s.
+- A ninth with 4 samples took 38.0 s, so it is no faster than it was. Under faults a ninth had 378 results after 50 s, and `eagercatloss` 242 after 90 s. All three had no shards on those slow nodes.
+
+## The start
+With the code sent ahead, `night` was accepted after 3.0, 3.3 and 3.6 s, against 3.9, 4.4 and 4.3 without. These alternated, on three local one-core nodes whose cores the client shared.
+
+## What is left
+1. **A period takes 75 ms with the plain loop, and took 55 with `--lanes`,** on other machines with like warm-up scores. The path waits for tasks on one node after another, a second at a time. We did not find out whether the loop is slower, or
+   lending too timid: a node lends only when it is a fifth and half a second behind the mean.
+2. **The first 50 periods take 11 to 13 s,** where later ones take 3 or 4. In one local run, the compilers had a third of the core in the first seconds, and about 5 s in all, partly for the runtime's own methods after uncommon traps.
+3. **The slowest machine of the moment** is 10 s of `core`: its policies' shards wait for each other.
+4. The largest region was under 2 s of the path in most runs with a machine of its own, so [copies of it](copies-of-a-shard.md) would now gain little.

@@ -10,18 +10,16 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Keeps a machine for each of a run's {@linkplain PlacementOrder#dedicated heaviest hubs}. It is given no other shards and borrows
  * no tasks, and the other nodes spare it their frames and checkpoints.
- *
- * <p>Hubs wait for all their senders, so the {@linkplain Speeds#stragglers slowest nodes} get no shards either, and only borrow tasks.
  *
  * <p>A hub that is lost goes to a warm node, like any shard, and that node is dedicated from then on. It keeps the shards that it
  * has, unless their loads make it worth moving them.
@@ -51,13 +49,17 @@ public final class Dedication {
         return covered.get(shard);
     }
 
-    /** Lists the nodes that are given no more shards. */
-    Set<Integer> closedNodes(int[] owners, List<Member> members) {
-        Set<Integer> closed = new HashSet<>(nodes(owners));
-        if (!closed.isEmpty()) {
-            closed.addAll(new Speeds(members).stragglers());
-        }
-        return closed;
+    /** Lists the fastest quarter of the nodes. Their speeds can be compared only if they are all of one size. */
+    static Set<Integer> fastestOf(List<Member> members) {
+        List<Member> rated = members.stream()
+                .filter(member -> member.speed() > 0 && !member.voter())
+                .sorted(Comparator.comparingInt(Member::speed).reversed())
+                .toList();
+        boolean areAlike = rated.stream().mapToInt(Member::cores).distinct().count() == 1;
+        return rated.stream()
+                .limit(areAlike ? rated.size() / 4 : 0)
+                .map(Member::node)
+                .collect(Collectors.toSet());
     }
 
     /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
@@ -66,11 +68,8 @@ public final class Dedication {
         if (shards.length == 0) {
             return even;
         }
-        var speeds = new Speeds(members);
-        Set<Integer> fastest = speeds.fastest();
-        Set<Integer> stragglers = speeds.stragglers();
+        Set<Integer> fastest = fastestOf(members);
         List<Member> others = new ArrayList<>(members);
-        others.removeIf(member -> stragglers.contains(member.node()));
         Map<Integer, Integer> hubs = new HashMap<>();
         for (int shard : shards) {
             int near = requireNonNull(even.get(shard));

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 
 class DedicationTest {
     private static final int NODES = 96;
-    private static final int SLOW = 40;
 
     private final List<int[]> graph = Graphs.scatterAndMerge(600, 39_000, 100);
     private final Partition partition = Partition.of(graph, 6 * NODES, NODES);
@@ -66,14 +65,6 @@ class DedicationTest {
     }
 
     @Test
-    void aSlowNodeGetsShardsOnlyWhenMemoryIsShort() {
-        var _ = apply(rebalancer.house(owners, members.subList(0, NODES - 10), Map.of()));
-        assertThat(shardsOn(SLOW)).isEmpty();
-
-        assertThat(rebalancer.deal(members)).containsValue(SLOW);
-    }
-
-    @Test
     void aLostHubGoesToAFastNode() {
         List<Member> left = members.stream()
                 .filter(member -> member.node() != owners[hubs[0]])
@@ -115,6 +106,6 @@ class DedicationTest {
     }
 
     private static Member member(int node, boolean draining) {
-        return new Member(node, node, node, 1, node < 5, draining, node == SLOW ? 10 : node % 3 == 0 ? 200 : 100);
+        return new Member(node, node, node, 1, node < 5, draining, node % 3 == 0 ? 200 : 100);
     }
 }
