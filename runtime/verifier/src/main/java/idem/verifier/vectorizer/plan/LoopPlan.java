@@ -19,6 +19,9 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** The estimates are too rough to act on a smaller share. */
     private static final double LEAST_SAVING = 0.2;
 
+    /** They all go into one method, with a local variable each. */
+    private static final int MOST_SCALAR_NODES = 700;
+
     public static LoopPlan of(LoopBody body, int lanes) {
         var costs = new Costs(lanes);
         LoopBody repeated =
@@ -39,7 +42,9 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     }
 
     public boolean isProfitable() {
-        return saving > LEAST_SAVING * cost;
+        int scalarNodes = body.where(node -> node.isInvariant() && !node.is(Operation.CONSTANT)).size()
+                + stages.stream().filter(stage -> !stage.isVector()).mapToInt(stage -> stage.nodes().size()).sum();
+        return saving > LEAST_SAVING * cost && scalarNodes <= MOST_SCALAR_NODES;
     }
 
     /** {@return how many iterations repay the calls, and a vector that is mostly empty} */
