@@ -5,6 +5,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.WatermarkStore;
 import idem.cluster.health.Health;
+import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Roster;
@@ -45,6 +46,7 @@ public final class Leadership implements BlobCatalogue {
     private final Registrar registrar;
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
+    private final BlobTracker blobs = new BlobTracker();
     private final CopyCensus census;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
@@ -82,7 +84,7 @@ public final class Leadership implements BlobCatalogue {
         });
         this.clock = new AwakeClock(loop.nanoTime());
         this.policy = new CurrentPolicy(term, calls.era().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
-        this.census = new CopyCensus(term, policy);
+        this.census = new CopyCensus(term, policy, blobs);
         this.confirmations = new SaveConfirmer(term, holders, policy);
         this.seats = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
@@ -176,6 +178,11 @@ public final class Leadership implements BlobCatalogue {
         return registrar.ofOtherHistories();
     }
 
+    /** Hears how fast a node was in its warm-up. May be called from any thread. */
+    public void hearSpeed(int node, int speed) {
+        coordinators.hearSpeed(node, speed);
+    }
+
     /** Hands a packet to a run's coordinator. May be called from any thread. */
     public void receive(long runTag, int fromNode, byte[] packet) {
         coordinators.receive(runTag, fromNode, packet);
@@ -196,7 +203,7 @@ public final class Leadership implements BlobCatalogue {
                                     recovery.surelyForgotten(ledger).isPresent());
                             return term.loop()
                                     .offload(() -> new Wanted(
-                                            ledger.durableBlobs(),
+                                            blobs.of(ledger),
                                             ledger.layers(),
                                             ledger.fallbackLayers(),
                                             ledger.running().stream()
@@ -262,7 +269,7 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private Reply locate(Ledger ledger, String sha256) {
-        List<Integer> recorded = ledger.holdersOf(sha256);
+        List<Integer> recorded = blobs.of(ledger).holdersOf(sha256);
         if (recorded.isEmpty() && !layers.areSurveyed()) {
             return new Reply.NotYet("the disks have not been surveyed yet");
         }

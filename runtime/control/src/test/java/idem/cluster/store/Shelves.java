@@ -247,7 +247,11 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     @Override
     public CompletableFuture<Wanted> wanted() {
         return CompletableFuture.completedFuture(
-                new Wanted(List.copyOf(named.values()), List.of(), Set.of(), Set.copyOf(running), disposal));
+                new Wanted(table(), List.of(), Set.of(), Set.copyOf(running), disposal));
+    }
+
+    BlobTable table() {
+        return named.values().stream().reduce(BlobTable.EMPTY, BlobTable::with, (one, _) -> one);
     }
 
     @Override

@@ -10,10 +10,12 @@ import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.RunTag;
+import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +62,18 @@ final class Hosts implements AutoCloseable {
 
     int node() {
         return node;
+    }
+
+    /** Tells the leader how fast this node is, as {@link idem.engine.ports.Member#speed} has it. */
+    void reportSpeed(int speed) {
+        Leader last = membership.lastLeader();
+        if (last != null) {
+            transport.send(
+                    last.address(),
+                    Service.SPEED,
+                    new Label(0, node, 0),
+                    ByteBuffer.allocate(Integer.BYTES).putInt(speed).array());
+        }
     }
 
     /** Starts and stops hosts to match the leader's view. */
