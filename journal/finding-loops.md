@@ -1,5 +1,7 @@
 # Finding loops
 
+[A loop compiler](a-loop-compiler.md) has since replaced this design.
+
 **The problem.** Modellers write scalar loops, and the main job spends most of its time in one. `Lanes.forEach` needs the model rewritten.
 C2's own vectorizer is off because it has been wrong, and it may not reorder a sum of doubles anyway.
 

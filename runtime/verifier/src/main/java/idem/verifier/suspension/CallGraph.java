@@ -48,12 +48,6 @@ final class CallGraph {
         return methods.values();
     }
 
-    /** {@return the method that the class named in the call declares for it, if that is the program's} */
-    @Nullable
-    ProgramMethod declared(MethodInsnNode call) {
-        return methods.get(ProgramMethod.key(call.owner, call.name, call.desc));
-    }
-
     Set<ProgramMethod> targets(MethodInsnNode call) {
         if (call.getOpcode() == Opcodes.INVOKESTATIC || call.getOpcode() == Opcodes.INVOKESPECIAL) {
             return declarations(call.owner, call);

@@ -5,6 +5,7 @@ import static idem.verifier.vectorizer.ir.Operation.STOP;
 
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.LoopBody;
+import idem.verifier.vectorizer.ir.Operation;
 import java.util.List;
 
 /**
@@ -42,8 +43,12 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     }
 
     public boolean isProfitable() {
-        int scalarNodes = body.where(node -> node.isInvariant() && !node.is(Operation.CONSTANT)).size()
-                + stages.stream().filter(stage -> !stage.isVector()).mapToInt(stage -> stage.nodes().size()).sum();
+        int scalarNodes = body.where(node -> node.isInvariant() && !node.is(Operation.CONSTANT))
+                        .size()
+                + stages.stream()
+                        .filter(stage -> !stage.isVector())
+                        .mapToInt(stage -> stage.nodes().size())
+                        .sum();
         return saving > LEAST_SAVING * cost && scalarNodes <= MOST_SCALAR_NODES;
     }
 
