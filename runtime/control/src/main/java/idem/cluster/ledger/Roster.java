@@ -113,7 +113,7 @@ public record Roster(
                     version));
         } else {
             next.set(
-                    old.disk(),
+                    disks.indexOf(old),
                     new NodeRecord(
                             old.disk(),
                             lives,

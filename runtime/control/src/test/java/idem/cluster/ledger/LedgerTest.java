@@ -44,6 +44,26 @@ class LedgerTest {
     }
 
     @Test
+    void aNodeThatReturnsAfterRecordsWereErasedReplacesItsOwnRecord() {
+        Roster roster = Roster.EMPTY;
+        for (int disk = 0; disk < 140; disk++) {
+            roster = roster.join(worker(disk, 1), 1);
+        }
+        List<Integer> gone = IntStream.range(0, 64).boxed().toList();
+        roster = roster.move(gone, NodeState.LIVE, NodeState.SUSPECTED, 2)
+                .forget(gone, 3)
+                .forget(List.of(), 4);
+
+        roster = roster.join(worker(70, 2), 5).join(worker(139, 2), 6);
+
+        assertThat(roster.disks())
+                .allMatch(NodeRecord::isLive)
+                .extracting(NodeRecord::disk)
+                .isEqualTo(IntStream.range(64, 140).boxed().toList());
+        assertThat(roster.disk(70)).map(NodeRecord::who).contains(worker(70, 2));
+    }
+
+    @Test
     void aHolderThatIsTrimmedLeavesEveryRecordOfThatBlobAndNoOther() {
         List<SavedResult> results = List.of(
                 new SavedResult("one", new BlobRef("aa", 1, List.of(0, 1))),
@@ -202,5 +222,9 @@ class LedgerTest {
 
     private static Ledger join(Ledger ledger, long life, String folder) {
         return ledger.apply(new Entry.Join(new NodeIdentity(life, folder, HERE, "m", 1)));
+    }
+
+    private static NodeIdentity worker(int disk, long life) {
+        return new NodeIdentity(life, "folder" + disk, Address.loopback(1000 + disk), "machine" + disk, 1, true, "");
     }
 }
