@@ -140,11 +140,14 @@ class RentedMachinesTest {
     void theRecordsOfManyWorkersThatHaveGoneAreErasedEverywhere() {
         var scene = new Scene(Periods.on(2, 20), Conditions.standard(4), new Fleet(3, 0), 1);
         World world = scene.world;
-        world.partition(world.workers(), Scene.seconds(90));
+        List<Server> cutOff = world.workers();
+        long healsNs = world.timeline.nowNs() + Scene.seconds(90);
 
         for (int batch = 0; batch < 10; batch++) {
             List<Server> before = List.copyOf(world.servers);
             IntStream.range(0, 8).forEach(_ -> world.rent(true, ""));
+            // A partition leaves out later machines, through which the worker would answer the leader.
+            world.partition(cutOff, healsNs - world.timeline.nowNs());
             scene.pass(3);
             world.others(before).forEach(world::destroy);
         }
