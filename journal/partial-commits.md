@@ -41,6 +41,10 @@ Let the checkpoints be those of epoch *r*, and let shard L get a new owner in a 
 **Another.** On real nodes that were overloaded, a round was carried through a dozen losses. Its layers were in no ledger, so nothing repaired them, and it then committed some that had no holder left.
 A round is now abandoned once one of its layers has lost two holders. Having the shard store that layer again would keep the round, but it no longer has the bytes.
 
+**Two more.** A survivor with nothing to add reports for *e* as soon as it hears of it. `EagerWorkersTest` runs a shard in the middle of its host's handler, before `Reporter` had seen *e*, so the report was dropped, and the run stuck.
+A real worker waits for the host's lock there. `Reporter` now keeps a report that is ahead of it. And a call that no host had heard was carried too, so the recovery's own view called for checkpoints just as the replay began.
+`LongCallTest`, which drops every such view, never recovered. A round is now carried only if some host has said that it has begun.
+
 ## What is left
 - Futures are forgotten, and a run ends, only by full commits. Those need a gap between losses as long as a restore and a checkpoint. A run that is full or finished has little to store, so 2 s was enough.
 - A new leader that finds a node lost does not know of the call, and abandons the epoch.

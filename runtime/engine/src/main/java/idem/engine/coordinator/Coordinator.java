@@ -211,7 +211,7 @@ public final class Coordinator {
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();
             scheduler.lost(nowNs);
-            mover.recover(now, checkpointWanted, nowNs);
+            mover.recover(now, nowNs);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {

@@ -32,6 +32,7 @@ final class OpenEpoch {
     private final long participants;
 
     private boolean crowded;
+    private boolean begun;
 
     OpenEpoch(ExecutionState course) {
         this.course = course;
@@ -57,6 +58,7 @@ final class OpenEpoch {
             idle.remove(node);
         }
         crowded |= status.crowded();
+        begun |= status.checkpointing();
 
         boolean wasSealed = isSealed();
         for (Report.Checkpoint checkpoint : status.checkpoints()) {
@@ -86,6 +88,11 @@ final class OpenEpoch {
     /** See {@link ExecutionState#checkpointEpoch}. */
     boolean isPartial() {
         return course.checkpointEpoch() < number();
+    }
+
+    /** Says whether any host is known to have begun its checkpoints. */
+    boolean hasBegunCheckpoints() {
+        return begun || isPartial();
     }
 
     /** Says whether any shard that takes part in the checkpoints would be left in place by some moves. */

@@ -91,14 +91,14 @@ final class ShardMover {
     }
 
     /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now, boolean checkpointing, long nowNs) {
+    void recover(EpochContext now, long nowNs) {
         lending.hurry(nowNs);
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
                 now.course().epoch(),
                 moves,
-                checkpointing
+                now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))));
     }

@@ -43,6 +43,10 @@ final class Reporter {
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
 
     private Direction.Standing standing = Direction.Standing.UNKNOWN;
+
+    /** The epoch that {@link #checkpoints} are for. A shard may answer a view before this has seen it. */
+    private int checkpointsEpoch;
+
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
@@ -68,17 +72,18 @@ final class Reporter {
 
     void see(Direction.Standing next) {
         if (next.epoch() != standing.epoch()) {
-            checkpoints.clear();
             reportedIdle = false;
             reportedCrowded = false;
         }
 
         standing = next;
+        collectFor(next.epoch());
     }
 
     /** Notes a stored checkpoint, and says whether it is the last that the open epoch needs. */
     boolean checkpointed(int epoch, Report.Checkpoint checkpoint, Collection<ShardRunner> runners) {
-        if (epoch != standing.epoch()) {
+        collectFor(epoch);
+        if (epoch != checkpointsEpoch) {
             return false;
         }
         checkpoints.put(checkpoint.shard(), checkpoint);
@@ -155,11 +160,19 @@ final class Reporter {
                 .toPacket());
     }
 
+    private void collectFor(int epoch) {
+        if (epoch > checkpointsEpoch) {
+            checkpointsEpoch = epoch;
+            checkpoints.clear();
+        }
+    }
+
     private boolean areAllStored(Collection<ShardRunner> runners) {
-        return checkpoints.size()
-                == runners.stream()
-                        .filter(runner -> runner.incarnation() <= standing.checkpointEpoch())
-                        .count();
+        return checkpointsEpoch == standing.epoch()
+                && checkpoints.size()
+                        == runners.stream()
+                                .filter(runner -> runner.incarnation() <= standing.checkpointEpoch())
+                                .count();
     }
 
     /** A shard that has yet to hear of a commit would overstate its part. */
