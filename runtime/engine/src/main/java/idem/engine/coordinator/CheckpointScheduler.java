@@ -115,7 +115,7 @@ final class CheckpointScheduler {
 
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
-        return nowNs - earliestNs >= 0
+        return !idem.engine.ports.Trial.RARE && nowNs - earliestNs >= 0
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }

@@ -172,7 +172,7 @@ public final class Links {
      * receiver, so a shard with hundreds would spend more on its batches than on what is in them.
      */
     public int slicesPerTurn() {
-        return Math.clamp(batchesPerTurn / BATCHES_PER_SLICE, 1, MOST_SLICES_JOINED);
+        return !idem.engine.ports.Trial.SLICES ? 1 : Math.clamp(batchesPerTurn / BATCHES_PER_SLICE, 1, MOST_SLICES_JOINED);
     }
 
     public boolean hasUnflushed() {

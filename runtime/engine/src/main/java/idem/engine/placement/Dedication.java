@@ -30,7 +30,7 @@ public final class Dedication {
     private final BitSet covered = new BitSet();
 
     Dedication(PlacementOrder line, int nodes) {
-        shards = nodes >= LEAST_NODES_PER_HUB * Math.max(2, line.dedicated().length) ? line.dedicated() : new int[0];
+        shards = idem.engine.ports.Trial.HUBS && nodes >= LEAST_NODES_PER_HUB * Math.max(2, line.dedicated().length) ? line.dedicated() : new int[0];
         IntStream.of(shards).forEach(covered::set);
     }
 

@@ -142,7 +142,7 @@ public record ClusterConfig(
 
     /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */
     public boolean isLarge(int nodes) {
-        return Math.max(nodes, founders.size()) > directUpTo;
+        return !idem.engine.ports.Trial.DIRECT && Math.max(nodes, founders.size()) > directUpTo;
     }
 
     /** Refuses an address that this cluster could reach, or be reached on, only in the clear. */

@@ -50,6 +50,8 @@ final class Sockets implements AutoCloseable {
     private static final String CLOSED = "this end is shutting down";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
+    private static final ChannelOption<java.nio.ByteBuffer> CONGESTION = new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4);
+    private static java.nio.ByteBuffer reno() { return idem.engine.ports.Trial.RENO ? java.nio.ByteBuffer.wrap("reno".getBytes()) : null; }
     private final boolean epoll = Epoll.isAvailable();
     private final @Nullable SslContext accepting;
     private final @Nullable SslContext dialling;
@@ -81,6 +83,7 @@ final class Sockets implements AutoCloseable {
                 .group(loops)
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(CONGESTION, reno())
                 .childHandler(initializer(accepting, connections))
                 .bind(local)
                 .awaitUninterruptibly();
@@ -96,6 +99,7 @@ final class Sockets implements AutoCloseable {
                 .group(loop)
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
+.option(CONGESTION, reno())
                 .disableResolver()
                 .handler(initializer(dialling, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
