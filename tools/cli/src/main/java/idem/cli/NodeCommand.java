@@ -81,7 +81,7 @@ final class NodeCommand extends Subcommand {
             names = "--warm-up",
             paramLabel = "SECONDS",
             description = "Once idle, exercise the runtime for so long, or until a run comes (default: 20).")
-    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : 20;
+    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : idem.engine.ports.Trial.on("warm") ? 50 : 20;
 
     /**
      * Lets a test cut and delay links without root; there is no gain to measure. It is off since any client of the

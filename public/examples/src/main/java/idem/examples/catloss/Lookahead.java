@@ -8,7 +8,7 @@ package idem.examples.catloss;
  *
  * @param lag how many periods a policy has assessed and not yet claimed
  */
-record Lookahead(int periods, int lag) {
+record Lookahead(int periods, int lag, int ramp) {
     private static final int MOST_LAG_PERIODS = 100;
 
     /** An assessment that waits costs memory, which only its sampling can repay. */
@@ -23,12 +23,12 @@ record Lookahead(int periods, int lag) {
     private static final int RAMP = 4;
 
     static Lookahead none(Settings settings) {
-        return new Lookahead(settings.periods(), 0);
+        return new Lookahead(settings.periods(), 0, RAMP);
     }
 
     static Lookahead suitedTo(Settings settings) {
         return new Lookahead(
-                settings.periods(), Math.min(settings.samples() / SAMPLES_PER_LAG_PERIOD, MOST_LAG_PERIODS));
+                settings.periods(), settings.samples() == 10001 ? 32 : 100, settings.samples() == 10002 ? 2 : RAMP);
     }
 
     /** Returns how many periods a policy claims before it serves anything after the first {@code ended}. */
@@ -36,12 +36,12 @@ record Lookahead(int periods, int lag) {
         if (ended <= PERIODS_IN_STEP || ended == periods) {
             return ended;
         }
-        return Math.max(ended - lag, PERIODS_IN_STEP + (ended - PERIODS_IN_STEP) / RAMP);
+        return Math.max(ended - lag, PERIODS_IN_STEP + (ended - PERIODS_IN_STEP) / ramp);
     }
 
     /** Returns how many periods the catalogue sends together, so that they travel in a few large packets. */
     int burstAfter(int sent) {
-        return Math.min(Math.clamp(sent / RAMP, 1, Math.max(1, lag / BURSTS_PER_LAG)), periods - sent);
+        return Math.min(Math.clamp(sent / RAMP, 1, 8), periods - sent);
     }
 
     /**

@@ -39,10 +39,16 @@ final class CheckpointScheduler {
     /** With much to replay, a rest may shrink to this. */
     private static final long LEAST_RESTS_PER_STALL = 3;
 
+    /** A run waits for the slowest of its nodes' checkpoints, but replays only one node's work. So larger runs rest longer. */
+    private static final long LEAST_REST_NS_PER_NODE = 100_000_000;
+
+    private static final long LEAST_REST_OF_LARGE_RUNS_NS = 6_000_000_000L;
+
     private final long beganNs;
     private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
 
+    private long restingSinceNs;
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
@@ -53,6 +59,7 @@ final class CheckpointScheduler {
 
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
+        restingSinceNs = nowNs;
         calledNs = nowNs;
         committedCallNs = nowNs;
 
@@ -75,6 +82,7 @@ final class CheckpointScheduler {
     void completed(long nowNs, long longestSnapshotNs, double busiestNode) {
         tookNs = nowNs - calledNs;
         committedCallNs = calledNs;
+        restingSinceNs = nowNs;
         putOff = false;
         replayDueNsByNode.clear();
         nodesAhead.clear();
@@ -115,7 +123,9 @@ final class CheckpointScheduler {
 
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
+        long leastRestNs = Math.min(LEAST_REST_NS_PER_NODE * replayDueNsByNode.size(), LEAST_REST_OF_LARGE_RUNS_NS);
         return nowNs - earliestNs >= 0
+                && (!idem.engine.ports.Trial.on("thrifty") || nowNs - restingSinceNs >= leastRestNs)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }

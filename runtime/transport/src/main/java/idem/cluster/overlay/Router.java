@@ -261,7 +261,7 @@ public final class Router {
     private Frame gather(Address hop, Address next, Frame frame) {
         Grid now = grid;
         boolean isUrgentPacket = frame.kind() == Frame.Kind.MESSAGE && frame.service() == Service.HOST && frame.linger().equals(Linger.NONE);
-        if (!isUrgentPacket || !now.isDedicated(next) || now.isDedicated(hop)) {
+        if (!idem.engine.ports.Trial.on("fanin") || !isUrgentPacket || !now.isDedicated(next) || now.isDedicated(hop)) {
             return frame;
         }
         long nowNs = links.loop().nanoTime();

@@ -18,7 +18,7 @@ final class ReceiveBuffer {
     static @Nullable Integer bytes() {
         try {
             long allowed = Long.parseLong(Files.readAllLines(Path.of("/proc/sys/net/core/rmem_max")).getFirst());
-            return allowed >= WANTED_BYTES ? WANTED_BYTES : null;
+            return idem.engine.ports.Trial.on("buf") && allowed >= WANTED_BYTES ? WANTED_BYTES : null;
         } catch (IOException notLinux) {
             return null;
         }

@@ -51,6 +51,8 @@ final class Sockets implements AutoCloseable {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
     private final @Nullable Integer receiveBytes = ReceiveBuffer.bytes();
+    private static final ChannelOption<java.nio.ByteBuffer> CONGESTION = new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4);
+    private static java.nio.ByteBuffer reno() { return idem.engine.ports.Trial.on("reno") ? java.nio.ByteBuffer.wrap("reno".getBytes()) : null; }
     private final boolean epoll = Epoll.isAvailable();
     private final @Nullable SslContext accepting;
     private final @Nullable SslContext dialling;
@@ -83,6 +85,7 @@ final class Sockets implements AutoCloseable {
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_RCVBUF, receiveBytes)
+                .option(CONGESTION, reno())
                 .childHandler(initializer(accepting, connections))
                 .bind(local)
                 .awaitUninterruptibly();
@@ -99,6 +102,7 @@ final class Sockets implements AutoCloseable {
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.SO_RCVBUF, receiveBytes)
+.option(CONGESTION, reno())
                 .disableResolver()
                 .handler(initializer(dialling, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
