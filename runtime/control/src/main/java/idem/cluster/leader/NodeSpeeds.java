@@ -24,6 +24,6 @@ final class NodeSpeeds {
     /** Returns 0 if it is not known. */
     int of(int node, long nowNs) {
         Heard heard = byNode.get(node);
-        return heard == null || nowNs - heard.atNs > GOOD_FOR_NS ? 0 : heard.speed;
+        return !idem.engine.ports.Trial.SPEEDS || heard == null || nowNs - heard.atNs > GOOD_FOR_NS ? 0 : heard.speed;
     }
 }

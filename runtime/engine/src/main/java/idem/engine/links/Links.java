@@ -177,7 +177,7 @@ public final class Links {
 
     /** Says whether its turns end with a batch or two for other nodes of a large cluster, so that one more turn costs little. */
     public boolean sendsFewBatches() {
-        return batchesPerTurn <= 2 && coalescer.sharesWrites();
+        return idem.engine.ports.Trial.PHASE && batchesPerTurn <= 2 && coalescer.sharesWrites();
     }
 
     public boolean hasUnflushed() {

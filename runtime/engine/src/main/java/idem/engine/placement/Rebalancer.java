@@ -190,7 +190,7 @@ public final class Rebalancer {
             // A node that has just been given every shard is busy restoring them, and shows none of their ties.
             searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
         }
-        if (nowNs - searchDueNs < 0) {
+        if (!idem.engine.ports.Trial.MOVES || nowNs - searchDueNs < 0) {
             return Map.of();
         }
         searchDueNs = nowNs + ROUND_NS;

@@ -186,7 +186,7 @@ public final class Grid {
     /** Returns the path to take while nothing is known against it. Half of all pairs take each corner. */
     Path usual(Address from, Address to) {
         // The run waits for each of these frames, and hubs are few.
-        if (isDedicated(from) && isDedicated(to)) {
+        if (idem.engine.ports.Trial.DIRECT && isDedicated(from) && isDedicated(to)) {
             return Path.of(List.of(from, to));
         }
         RandomGenerator ofPair = new SplittableRandom(from.key() + to.key());
