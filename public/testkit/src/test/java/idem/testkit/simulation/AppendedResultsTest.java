@@ -10,13 +10,16 @@ import idem.api.TableWriter;
 import idem.api.Wiring;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
 import idem.engine.shard.Tuning;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A result that is written in pieces is saved whole and once, with the reference's bytes. */
 class AppendedResultsTest {
@@ -63,12 +66,37 @@ class AppendedResultsTest {
     }
 
     @Test
-    void checkpointsHoldLittleOfAResultThatOneLoopWrites() {
-        Script script = script(Workload.sized(OneLoop.class));
+    void soIsOneWhoseFallbackNamesTheLostChunk() {
+        Script script = script(Noise.of(1, 3_000, CHUNK_BYTES));
+        script.runUntil(() -> !script.state().openChunks().isEmpty());
+        Set<String> first = script.state().openChunks().keySet();
+        int epoch = script.state().course().epoch();
+        script.runUntil(() -> script.state().committedEpoch() > epoch);
+        var _ = Objects.requireNonNull(script.cluster.log.leader()).propose(new RunCommand.BeginFallback());
+        for (Machine machine : script.cluster.machines) {
+            var _ = machine.disk.delete(copy -> first.contains(copy.sha256()));
+        }
+        script.cluster.lacksCopies = result -> script.cluster.storage.read(result.firstChunk()) == null;
+
+        assertThat(script.reaches(() -> script.state().recoveries() > 1))
+                .as("it went back twice")
+                .isFalse();
+        assertThat(script.finish().violations()).singleElement().asString().contains("every shard started afresh");
+        assertThat(script.state().results()).hasSize(1);
+    }
+
+    /** None of the many results would fill a chunk. */
+    @ParameterizedTest
+    @CsvSource({"1, 4096", "400, 65536"})
+    void checkpointsHoldLittleOfWhatOneLoopWrites(int results, int chunkBytes) {
+        int pieces = 6_000;
+        Script script = new Script(
+                Noise.of(results, pieces, CHUNK_BYTES),
+                Conditions.calm(5, 3, new Tuning(Timeline.MS, 1, chunkBytes, false)));
         List<Long> checkpointBytes = new ArrayList<>();
 
         script.runUntil(() -> {
-            if (script.state().openChunks().size() > OneLoop.PIECES / 2) {
+            if (script.state().openChunks().size() > pieces / 2) {
                 checkpointBytes.add(script.state().course().shards().stream()
                         .flatMap(shard -> shard.checkpoint().stream())
                         .mapToLong(Layer::lengthBytes)
@@ -79,8 +107,7 @@ class AppendedResultsTest {
 
         assertThat(checkpointBytes)
                 .isNotEmpty()
-                .allMatch(bytes -> bytes > 0 && bytes < OneLoop.PIECES * CHUNK_BYTES / 10);
-        assertThat(script.state().openChunks()).isEmpty();
+                .allMatch(bytes -> bytes > 0 && bytes < (long) pieces * CHUNK_BYTES / 10);
         assertThat(script.finish().violations()).isEmpty();
     }
 
@@ -117,25 +144,6 @@ class AppendedResultsTest {
 
     private static Script script(Workload workload) {
         return new Script(workload, Conditions.calm(5, 3, new Tuning(Timeline.MS, 64, CHUNK_BYTES, false)));
-    }
-
-    public static final class OneLoop implements Program {
-        static final long PIECES = 4_000;
-
-        @Override
-        public void wire(Wiring wiring) {
-            Publisher results = wiring.publisher("noise");
-            wiring.create("writer", Floods.Source.class, () -> {
-                        Random random = new Random(1);
-                        byte[] piece = new byte[CHUNK_BYTES];
-                        for (long done = 0; done < PIECES; done++) {
-                            random.nextBytes(piece);
-                            results.append("noise", piece);
-                        }
-                        results.publish("noise");
-                    })
-                    .start();
-        }
     }
 
     public static final class Careless implements Program {

@@ -85,6 +85,8 @@ public class DivergenceTest {
                 "towardsALostNode",
                 "withLargeResults",
                 "ofASlowValue",
+                "ofAValueThatIsSentLate",
+                "ofAValueThatIsPublishedFirst",
                 "withoutAValue",
                 "ofRequestsAcrossAPartialCommit",
                 "ofChildrenAcrossAPartialCommit",
@@ -133,6 +135,26 @@ public class DivergenceTest {
 
     public static String ofASlowValue() {
         return replay(new Script(Workload.sized(Ponderer.class), 5, 2).withoutCheckpoints(), 1);
+    }
+
+    /** The replay's task ends before the reader's sighting has come, and its future is sent long after. */
+    public static String ofAValueThatIsSentLate() {
+        return replayAheadOfSightings(new Script(Workload.sized(Secretive.class), 5, 2).withoutCheckpoints());
+    }
+
+    /** The same, but the replay publishes before it sends the future. Only the reader's inbox then shows that it is behind. */
+    public static String ofAValueThatIsPublishedFirst() {
+        var script = new Script(Workload.sized(Boastful.class), 5, 2).withoutCheckpoints();
+        script.cluster.lacksCopies =
+                result -> result.name().equals("own-late") && script.state().recoveries() == 0;
+        return replayAheadOfSightings(script);
+    }
+
+    private static String replayAheadOfSightings(Script script) {
+        script.runUntilSaved(1);
+        Machine reader = script.machineOf("reader");
+        script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 20 * Timeline.MS));
+        return replay(script, 1);
     }
 
     public static String withoutAValue() {
@@ -328,6 +350,46 @@ public class DivergenceTest {
                         long number = Mirror.fragileNumber();
                         Future<Long> slow = Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS), (int) number);
                         own.publish("own-late", number + " " + reader.read(slow).get());
+                    })
+                    .run();
+        }
+    }
+
+    /** A source keeps a task's result to itself for a while. */
+    public static final class Secretive implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Mirror.Reader reader = wiring.create(
+                    "reader", Mirror.Reader.class, number -> read.publish("read-early", "" + number.get()));
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        // This one shows that tasks are brief, so the next runs in its caller's turn, and gets no cell.
+                        var _ = Mirror.fragileNumber();
+                        Future<Long> number = Idem.task(seed -> seed + Hooks.MARK - 1, 1L);
+                        long mixed = number.get() + Mirror.grind(SLOW_STEPS / 2);
+                        reader.read(number);
+                        own.publish("own-late", mixed + " " + Mirror.grind());
+                    })
+                    .run();
+        }
+    }
+
+    /** As {@link Secretive}, but the source publishes the result long before it shows it to the reader. */
+    public static final class Boastful implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Mirror.Reader reader = wiring.create(
+                    "reader", Mirror.Reader.class, number -> read.publish("read-early", "" + number.get()));
+            Publisher own = wiring.publisher("own-*");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        var _ = Mirror.fragileNumber();
+                        Future<Long> number = Idem.task(seed -> seed + Hooks.MARK - 1, 1L);
+                        own.publish("own-late", "" + number.get());
+                        long ground = Mirror.grind();
+                        reader.read(number);
+                        own.publish("own-last", ground + " " + Mirror.grind());
                     })
                     .run();
         }

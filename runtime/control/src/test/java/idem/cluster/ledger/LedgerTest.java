@@ -44,6 +44,26 @@ class LedgerTest {
     }
 
     @Test
+    void aNodeThatReturnsAfterRecordsWereErasedReplacesItsOwnRecord() {
+        Roster roster = Roster.EMPTY;
+        for (int disk = 0; disk < 140; disk++) {
+            roster = roster.join(worker(disk, 1), 1);
+        }
+        List<Integer> gone = IntStream.range(0, 64).boxed().toList();
+        roster = roster.move(gone, NodeState.LIVE, NodeState.SUSPECTED, 2)
+                .forget(gone, 3)
+                .forget(List.of(), 4);
+
+        roster = roster.join(worker(70, 2), 5).join(worker(139, 2), 6);
+
+        assertThat(roster.disks())
+                .allMatch(NodeRecord::isLive)
+                .extracting(NodeRecord::disk)
+                .isEqualTo(IntStream.range(64, 140).boxed().toList());
+        assertThat(roster.disk(70)).map(NodeRecord::who).contains(worker(70, 2));
+    }
+
+    @Test
     void aHolderThatIsTrimmedLeavesEveryRecordOfThatBlobAndNoOther() {
         List<SavedResult> results = List.of(
                 new SavedResult("one", new BlobRef("aa", 1, List.of(0, 1))),
@@ -56,8 +76,8 @@ class LedgerTest {
                 .apply(new Entry.Move("aa", List.of(0, 1, 2)))
                 .apply(new Entry.Trim(0, Set.of("aa")));
 
-        assertThat(ledger.holdersOf("aa")).containsExactly(1, 2);
-        assertThat(ledger.holdersOf("bb")).containsExactly(0, 1);
+        assertThat(new BlobTracker().of(ledger).holdersOf("aa")).containsExactly(1, 2);
+        assertThat(new BlobTracker().of(ledger).holdersOf("bb")).containsExactly(0, 1);
     }
 
     @Test
@@ -76,6 +96,10 @@ class LedgerTest {
                 .map(BlobRef::sha256)
                 .filteredOn(name -> name.startsWith("chunk"))
                 .containsExactlyInAnyOrder("chunk-1", "chunk-4", "chunk-5");
+        assertThat(ledger.neededBlobs())
+                .map(BlobRef::sha256)
+                .contains("chunk-5")
+                .doesNotContain("chunk-1", "chunk-4");
     }
 
     @Test
@@ -144,7 +168,7 @@ class LedgerTest {
         assertThat(many.runs()).isEqualTo(few.runs());
         assertThat(many.runs().getFirst().state().results()).containsExactly(result);
         assertThat(many.moved()).containsOnlyKeys("result");
-        assertThat(many.holdersOf("result")).containsExactly(0, 1, 2, 3);
+        assertThat(new BlobTracker().of(many).holdersOf("result")).containsExactly(0, 1, 2, 3);
     }
 
     @Test
@@ -153,7 +177,7 @@ class LedgerTest {
         Ledger ledger = submit(submit(Ledger.EMPTY, "first", state), "second", state)
                 .apply(new Entry.Move("pack", List.of(3)))
                 .apply(new Entry.Advance(1, new RunCommand.Cancel()));
-        assertThat(ledger.holdersOf("pack")).contains(3);
+        assertThat(new BlobTracker().of(ledger).holdersOf("pack")).contains(3);
     }
 
     @Test
@@ -198,5 +222,9 @@ class LedgerTest {
 
     private static Ledger join(Ledger ledger, long life, String folder) {
         return ledger.apply(new Entry.Join(new NodeIdentity(life, folder, HERE, "m", 1)));
+    }
+
+    private static NodeIdentity worker(int disk, long life) {
+        return new NodeIdentity(life, "folder" + disk, Address.loopback(1000 + disk), "machine" + disk, 1, true, "");
     }
 }

@@ -96,7 +96,7 @@ public final class Coordinator {
      * @param absent the nodes that are not live, but may return
      */
     public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
-        results.seeSaved(state.results());
+        results.see(state);
         if (state.phase() != Phase.RUNNING) {
             known = null;
             return;
@@ -127,6 +127,7 @@ public final class Coordinator {
             var views = new Views(state, pool.live(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
+            scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
             broadcaster.announce(views, previous, checkpointWanted);
         }
@@ -145,7 +146,8 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation());
+            case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
+            case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full ->
@@ -210,7 +212,7 @@ public final class Coordinator {
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();
             scheduler.lost(nowNs);
-            mover.recover(now, checkpointWanted, nowNs);
+            mover.recover(now, nowNs);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {
@@ -266,6 +268,11 @@ public final class Coordinator {
 
     /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
     private void commitSurvivors(EpochContext now) {
+        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))) {
+            // Moving nothing abandons the epoch.
+            proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
+            return;
+        }
         scheduler.completed(
                 nanoClock.getAsLong(),
                 now.epoch().longestSnapshotNs(),
@@ -317,7 +324,7 @@ public final class Coordinator {
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
         if (outage.favoursStartingAfresh(now.course())) {
-            rollBack(now, away.shard(), away.incarnation());
+            rollBack(now, away.shard(), away.incarnation(), false);
         }
     }
 
@@ -333,9 +340,9 @@ public final class Coordinator {
         outage.hear(lack, disks, runningSinceNs);
     }
 
-    private void rollBack(EpochContext now, int shard, int incarnation) {
+    private void rollBack(EpochContext now, int shard, int incarnation, boolean afresh) {
         if (!pool.admitted().isEmpty() && now.course().isCurrent(shard, incarnation)) {
-            mover.deal(now, RunCommand.Cause.LOST_CHECKPOINT);
+            mover.rollBack(now, afresh);
         }
     }
 }

@@ -32,6 +32,7 @@ final class OpenEpoch {
     private final long participants;
 
     private boolean crowded;
+    private boolean begun;
 
     OpenEpoch(ExecutionState course) {
         this.course = course;
@@ -57,6 +58,7 @@ final class OpenEpoch {
             idle.remove(node);
         }
         crowded |= status.crowded();
+        begun |= status.checkpointing();
 
         boolean wasSealed = isSealed();
         for (Report.Checkpoint checkpoint : status.checkpoints()) {
@@ -88,12 +90,30 @@ final class OpenEpoch {
         return course.checkpointEpoch() < number();
     }
 
+    /** Says whether any host is known to have begun its checkpoints. */
+    boolean hasBegunCheckpoints() {
+        return begun || isPartial();
+    }
+
     /** Says whether any shard that takes part in the checkpoints would be left in place by some moves. */
     boolean hasSurvivorsOf(List<RunCommand.Move> moves) {
         return moves.stream()
                         .filter(move -> takesPart(course.shards().get(move.shard())))
                         .count()
                 < participants;
+    }
+
+    /**
+     * Says whether a layer that has been reported has since lost its last holder, or more than one. Repair knows only of committed
+     * layers, so committing it could put a checkpoint that is lost in the place of one that is not.
+     */
+    boolean hasFrailLayer(Set<Integer> liveDisks) {
+        return checkpoints.values().stream()
+                .flatMap(checkpoint -> checkpoint.layer().layers().stream())
+                .filter(layer -> layer.epoch() == course.checkpointEpoch())
+                .map(layer -> layer.blob().holders())
+                .anyMatch(holders ->
+                        holders.stream().filter(liveDisks::contains).count() < Math.max(1, holders.size() - 1));
     }
 
     /** Returns each shard's part in the commit of the complete epoch. */

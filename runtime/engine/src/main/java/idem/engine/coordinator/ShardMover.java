@@ -91,12 +91,17 @@ final class ShardMover {
     }
 
     /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now, boolean checkpointing, long nowNs) {
+    void recover(EpochContext now, long nowNs) {
         lending.hurry(nowNs);
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
-                now.course().epoch(), moves, checkpointing && now.epoch().hasSurvivorsOf(moves)));
+                now.course().epoch(),
+                moves,
+                now.epoch().hasBegunCheckpoints()
+                        && now.epoch().hasSurvivorsOf(moves)
+                        && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
+                false));
     }
 
     void abandonMoves() {
@@ -104,8 +109,14 @@ final class ShardMover {
     }
 
     /** Places every shard anew, among the nodes that are admitted now. */
-    void deal(EpochContext now, RunCommand.Cause cause) {
-        move(now.course(), movesOf(now.rebalancer().deal(pool.admitted()), cause));
+    void deal(EpochContext now) {
+        move(now.course(), movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
+    }
+
+    /** As {@link #deal}, and has the shards go back to the run's fallback or its beginning. */
+    void rollBack(EpochContext now, boolean afresh) {
+        List<RunCommand.Move> moves = movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
+        propose(new RunCommand.Reassign(now.course().epoch(), moves, false, afresh));
     }
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */

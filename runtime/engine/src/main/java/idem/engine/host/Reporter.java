@@ -43,12 +43,17 @@ final class Reporter {
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
 
     private Direction.Standing standing = Direction.Standing.UNKNOWN;
+
+    /** The epoch that {@link #checkpoints} are for. A shard may answer a view before this has seen it. */
+    private int checkpointsEpoch;
+
     private long reportedNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
     private long reportedUnguarded;
     private long reportedLendableNs;
     private int reportedAgreedIn;
+    private int reportedEpoch;
     private long poll;
 
     private List<Integer> reportedUnreachable = List.of();
@@ -67,17 +72,18 @@ final class Reporter {
 
     void see(Direction.Standing next) {
         if (next.epoch() != standing.epoch()) {
-            checkpoints.clear();
             reportedIdle = false;
             reportedCrowded = false;
         }
 
         standing = next;
+        collectFor(next.epoch());
     }
 
     /** Notes a stored checkpoint, and says whether it is the last that the open epoch needs. */
     boolean checkpointed(int epoch, Report.Checkpoint checkpoint, Collection<ShardRunner> runners) {
-        if (epoch != standing.epoch()) {
+        collectFor(epoch);
+        if (epoch != checkpointsEpoch) {
             return false;
         }
         checkpoints.put(checkpoint.shard(), checkpoint);
@@ -100,15 +106,19 @@ final class Reporter {
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long sinceNs = nanoClock.getAsLong() - reportedNs;
+        boolean agreed = agreementOf(runners).epoch() != reportedAgreedIn;
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
-                || agreementOf(runners).epoch() != reportedAgreedIn
+                || agreed
                 || unguarded(runners) > reportedUnguarded
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         boolean flooded = lendableNs(runners) > 2 * reportedLendableNs + FLOOD_NS;
-        return flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
+        // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
+        // report.
+        boolean caughtUp = agreed && reportedEpoch == standing.epoch();
+        return caughtUp || flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
     void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
@@ -130,6 +140,7 @@ final class Reporter {
         List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
+        reportedEpoch = standing.epoch();
         network.toCoordinator(new Report.Status(
                         standing.epoch(),
                         standing.checkpointWanted(),
@@ -149,11 +160,19 @@ final class Reporter {
                 .toPacket());
     }
 
+    private void collectFor(int epoch) {
+        if (epoch > checkpointsEpoch) {
+            checkpointsEpoch = epoch;
+            checkpoints.clear();
+        }
+    }
+
     private boolean areAllStored(Collection<ShardRunner> runners) {
-        return checkpoints.size()
-                == runners.stream()
-                        .filter(runner -> runner.incarnation() <= standing.checkpointEpoch())
-                        .count();
+        return checkpointsEpoch == standing.epoch()
+                && checkpoints.size()
+                        == runners.stream()
+                                .filter(runner -> runner.incarnation() <= standing.checkpointEpoch())
+                                .count();
     }
 
     /** A shard that has yet to hear of a commit would overstate its part. */

@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -47,19 +49,35 @@ public final class Dedication {
         return covered.get(shard);
     }
 
-    /** Gives each hub the node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
+    /** Lists the fastest quarter of the nodes. Their speeds can be compared only if they are all of one size. */
+    static Set<Integer> fastestOf(List<Member> members) {
+        List<Member> rated = members.stream()
+                .filter(member -> member.speed() > 0 && !member.voter())
+                .sorted(Comparator.comparingInt(Member::speed).reversed())
+                .toList();
+        boolean areAlike = rated.stream().mapToInt(Member::cores).distinct().count() == 1;
+        return rated.stream()
+                .limit(areAlike ? rated.size() / 4 : 0)
+                .map(Member::node)
+                .collect(Collectors.toSet());
+    }
+
+    /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
     Map<Integer, Integer> deal(List<Member> members, Function<List<Member>, Map<Integer, Integer>> deal) {
         Map<Integer, Integer> even = deal.apply(members);
         if (shards.length == 0) {
             return even;
         }
+        Set<Integer> fastest = fastestOf(members);
         List<Member> others = new ArrayList<>(members);
         Map<Integer, Integer> hubs = new HashMap<>();
         for (int shard : shards) {
             int near = requireNonNull(even.get(shard));
             Member chosen = Collections.min(
                     others,
-                    Comparator.comparing(Member::voter).thenComparingInt(member -> Math.abs(member.node() - near)));
+                    Comparator.comparing(Member::voter)
+                            .thenComparing(member -> !fastest.contains(member.node()))
+                            .thenComparingInt(member -> Math.abs(member.node() - near)));
             others.remove(chosen);
             hubs.put(shard, chosen.node());
         }

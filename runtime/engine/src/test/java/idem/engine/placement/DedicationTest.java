@@ -26,12 +26,13 @@ class DedicationTest {
     }
 
     @Test
-    void theTotalAndTheLargestMergeStartAloneOnNodesThatDoNotVote() {
+    void theTotalAndTheLargestMergeStartAloneOnFastNodesThatDoNotVote() {
         int[] shardOf = partition.shardOf();
         assertThat(hubs).containsExactly(shardOf[graph.size() - 1], shardOf[graph.size() - 101]);
         for (int hub : hubs) {
             assertThat(shardsOn(owners[hub])).containsExactly(hub);
             assertThat(members.get(owners[hub]).voter()).isFalse();
+            assertThat(members.get(owners[hub]).speed()).isEqualTo(200);
         }
     }
 
@@ -64,8 +65,19 @@ class DedicationTest {
     }
 
     @Test
+    void aLostHubGoesToAFastNode() {
+        List<Member> left = members.stream()
+                .filter(member -> member.node() != owners[hubs[0]])
+                .toList();
+
+        assertThat(members.get(rebalancer.house(owners, left, Map.of()).get(hubs[0]))
+                        .speed())
+                .isEqualTo(200);
+    }
+
+    @Test
     void aClusterThatHasShrunkUsesEveryNode() {
-        apply(rebalancer.deal(members.subList(0, 8)));
+        apply(rebalancer.start(members.subList(0, 8), 0));
 
         assertThat(IntStream.range(0, 8))
                 .allSatisfy(node -> assertThat(shardsOn(node)).hasSizeGreaterThan(1));
@@ -94,6 +106,6 @@ class DedicationTest {
     }
 
     private static Member member(int node, boolean draining) {
-        return new Member(node, node, node, 1, node < 5, draining);
+        return new Member(node, node, node, 1, node < 5, draining, node % 3 == 0 ? 200 : 100);
     }
 }
