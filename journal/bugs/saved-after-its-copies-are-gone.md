@@ -22,3 +22,6 @@ stays accepted though its blobs have gone, and one that is still being looked in
 
 **Cost.** One more round trip from the leader to the holders for each batch of results, each outcome and each submission. It was
 not measured. New messages between nodes, and from the leader to a client.
+
+**Checked again.** A result now goes to so many disks that its shard's own node has a copy, and the first reproduction gave up on seeing that. With that
+copy's file deleted instead, and the other three holders wiped as before, seven real nodes stored the result again before they saved it (one run).

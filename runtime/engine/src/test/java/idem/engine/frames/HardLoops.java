@@ -33,6 +33,7 @@ final class HardLoops {
         sumsAreAsIfAddedInOrder(10 * calls);
         iterationsThatNeverHappenMayBeEndless();
         aliasesExceptionsAndOverflowsAreAsInPlainJava(calls);
+        branchesThatAreNeverTakenMayUseUnfitObjects();
         modelsGiveTheirPlainResultsAndCanMoveToAThreadWithoutKernels();
         System.out.println("done");
     }
@@ -110,6 +111,18 @@ final class HardLoops {
                     .as("loops that ran in vectors")
                     .isEqualTo(loops.size());
         }
+    }
+
+    private static void branchesThatAreNeverTakenMayUseUnfitObjects() throws ReflectiveOperationException {
+        List<String> loops = Stream.of(
+                        "for (int j = 0; j < 3; j++) second += i + j < 0 ? fresh.weights[j] : unit(i + j);",
+                        "if (i < 0) fresh.next.hits++;",
+                        "Object generator = own; if (i < 0) ((Cursor) generator).value++;")
+                .map(use ->
+                        "class Link { double[] weights; Link next; int hits; } for (; i < to; i++) { Link fresh = new Link(); second = 0; "
+                                + use + " sum += StrictMath.exp(unit(i) + second); }")
+                .toList();
+        var _ = LoopFuzzer.compare(loops, 0, 1, _ -> arguments(() -> 0, 0));
     }
 
     private static void modelsGiveTheirPlainResultsAndCanMoveToAThreadWithoutKernels() throws Exception {

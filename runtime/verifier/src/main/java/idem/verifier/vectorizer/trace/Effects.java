@@ -96,6 +96,14 @@ final class Effects {
         }
     }
 
+    /** As {@link #stopIf}. A kernel takes hold of each invariant object whether or not any lane uses it, so none may be unfit. */
+    void stopIfUnfit(Node isNullOrOfAnotherClass, State state) {
+        if (isNullOrOfAnotherClass.isConstant(-1)) {
+            throw new NotVectorizable("it uses an object that is always null, or always of another class");
+        }
+        stopIf(isNullOrOfAnotherClass, state);
+    }
+
     void store(Type type, Node array, Node index, Node value, State state) {
         // The serial number keeps apart two stores that are alike, since another may come between them.
         roots.add(graph.node(

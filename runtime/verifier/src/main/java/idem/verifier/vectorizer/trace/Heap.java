@@ -69,7 +69,7 @@ final class Heap {
     }
 
     void requireNonNull(Symbol object, State state, Effects effects) {
-        effects.stopIf(areSame(object, nullConstant()), state);
+        effects.stopIfUnfit(areSame(object, nullConstant()), state);
     }
 
     Symbol getField(Symbol object, FieldName field, State state, Effects effects) {

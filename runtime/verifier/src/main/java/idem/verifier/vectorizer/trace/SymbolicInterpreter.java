@@ -169,7 +169,7 @@ final class SymbolicInterpreter extends Interpreter<Symbol> {
 
     /** Null passes a cast, but is left to the program's own loop too. */
     private Symbol cast(Symbol object, Type type) {
-        effects.stopIf(graph.apply(NOT, isInstance(object, type)), state);
+        effects.stopIfUnfit(graph.apply(NOT, isInstance(object, type)), state);
         return object instanceof Computed ? new Computed(type, object.node()) : object;
     }
 
