@@ -8,24 +8,21 @@ import java.util.Arrays;
  * has one holder, and never moves.
  *
  * <pre>
- * block = next:2 | used | form | stamp | start position:2 | start hash:2 | mention | whole entries
+ * block = next:2 | used | form | mention | whole entries
  * </pre>
  *
- * {@code used} counts the words of the entries. {@code mention} is this class's own. The rest of the header is its holder's,
+ * {@code used} counts the words of the entries. {@code mention} is this class's own. {@code form} is its holder's,
  * and is zero in a new block.
  *
  * <p>This is a slab allocator: all the blocks of a page have one size, and the one that was freed last, which is likely to be
  * in the cache, is used first. A block that stays for long so keeps none of its page from being used, and nothing needs compacting.
  */
 public final class Blocks {
-    public static final int NEXT = 0;
-    public static final int USED = 2;
+    private static final int NEXT = 0;
+    private static final int USED = 2;
     public static final int FORM = 3;
-    public static final int STAMP = 4;
-    public static final int START = 5;
-    public static final int START_HASH = 7;
-    private static final int MENTION = 9;
-    public static final int ENTRIES = 10;
+    private static final int MENTION = 4;
+    public static final int ENTRIES = 5;
 
     /** The size classes go 16, 24, 32, 48 and so on up to this many words. A larger block has a page to itself. */
     private static final int MOST_SHARING_WORDS = 8 << 10;

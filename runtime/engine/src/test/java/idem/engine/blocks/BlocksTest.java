@@ -15,7 +15,7 @@ class BlocksTest {
     void aBlockHasTheRoomAskedForAndLittleMore() {
         for (int words = 0; words < 8_000; words++) {
             long block = blocks.allocate(words);
-            assertThat(blocks.capacity(block)).isBetween(words, 6 + words * 3 / 2);
+            assertThat(blocks.capacity(block)).isBetween(words, 16 - Blocks.ENTRIES + words * 3 / 2);
             blocks.free(block);
         }
     }
