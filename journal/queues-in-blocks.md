@@ -1,6 +1,6 @@
 # Queues in blocks, and channels in tables
 
-This is a design, and is not built yet. [The plan](plan-for-speed.md) has its steps, and [another page](seams-of-the-data-path.md) its interfaces.
+This is the design as it was before building. [Stubs as cursors](stubs-as-cursors.md) says where the sending side departs from it. [The plan](plan-for-speed.md) has its steps, and [another page](seams-of-the-data-path.md) its interfaces.
 A figure is marked *measured*, *computed* from measured ones, or *guessed*.
 
 **Problem.** A request costs about 180 ns in `flood` on new nodes, and 830 at a million objects, of which the collector takes 276 and checkpoints 156 (measured).

@@ -1,6 +1,6 @@
 # The seams of the next data path
 
-These are the interfaces between the five tracks of [the plan](plan-for-speed.md). They are a design, and have not been compiled. Each belongs to the track that implements it, and is changed only together with its callers.
+These are the interfaces between the five tracks of [the plan](plan-for-speed.md). They are a design. [What was built](stubs-as-cursors.md) keeps an object for each end of a channel, and so has no rows. Each belongs to the track that implements it, and is changed only together with its callers.
 Where there is one implementation, make it a final class once the old one has gone. All but `BlockPool` and `Families` belong to one shard, and are used only on its worker.
 
 A *slot* is an object's place in its shard, and a *row* is a channel's place in `SendTable` or `ReceiveTable`. A *block* is an address, and 0 is none.
