@@ -109,6 +109,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
+- [what-a-turn-costs](what-a-turn-costs.md): the order of turns, the JIT's and the collector's options, and the small programs' times.
 - [a-task-is-one-object](a-task-is-one-object.md): tasks without cells, and which of their words checkpoints store.
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
@@ -138,7 +139,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
-- [finding-loops](finding-loops.md): how plain loops get into vectors with the same bits, polls and frames, and what comes next.
+- [finding-loops](finding-loops.md): how the first plain sums got into vectors with the same bits.
+- [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.

@@ -41,6 +41,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dead-arrays-fill-the-heap](dead-arrays-fill-the-heap.md): A paged state kept its dead arrays.
 - [dead-children-fill-the-references-heap](dead-children-fill-the-references-heap.md): Children that nobody held filled the reference's heap.
 - [dead-childrens-state-fills-the-heap](dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
+- [dead-spare-blocks-new-seats](dead-spare-blocks-new-seats.md): A spare that died while it opened its seat blocked all other replacements.
 - [deep-operand-stack-fails-on-a-cluster](deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
@@ -101,6 +102,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [jit-takes-the-wrong-rare-branch](jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
 - [kept-children-go-one-level-a-commit](kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
+- [kernel-skips-an-inner-loops-last-test](kernel-skips-an-inner-loops-last-test.md): A vectorized loop ran on where an inner loop should have thrown.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
