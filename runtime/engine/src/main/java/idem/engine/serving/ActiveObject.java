@@ -1,5 +1,7 @@
 package idem.engine.serving;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Caller;
@@ -12,6 +14,7 @@ import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.snapshot.Tracker;
+import idem.engine.tasks.OwnTask;
 import idem.engine.trace.Traced;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Milestones;
@@ -26,12 +29,14 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     static final long NOBODY = -3;
 
     private static final byte[] NO_MILESTONES = {};
-    private static final long[] NO_COUNTS = {};
 
     final long id;
 
     /** Its number in its shard. */
     int slot;
+
+    @Nullable
+    ObjectGroup group;
 
     private final Population population;
     final Tracker tracker = new Tracker();
@@ -89,13 +94,17 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     // The rest is not checkpointed. A restored object is woken, and finds it out again.
 
-    long[] servedByMethod = NO_COUNTS;
+    Cohort cohort = Cohort.NONE;
 
     @Nullable
     Merge merge;
 
     @Nullable
     Cell awaitedFuture;
+
+    /** Null unless it has just been suspended for a task, which it will either run or wait for as a future. */
+    @Nullable
+    OwnTask awaitedTask;
 
     @Nullable
     Outbox heldBy;
@@ -110,6 +119,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     long weighedBytes;
 
     boolean queued;
+    boolean retired;
 
     /** Whether it must stop serving a run after this request. */
     boolean interrupted;
@@ -129,6 +139,11 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Override
     protected long id() {
         return id;
+    }
+
+    @Override
+    protected int slot() {
+        return slot;
     }
 
     @Override
@@ -158,6 +173,11 @@ final class ActiveObject extends Traced implements Caller, Runnable {
         return spool;
     }
 
+    /** Notes that the next checkpoint must read it. */
+    void touch() {
+        requireNonNull(group).touch();
+    }
+
     /** Hears that its code has stopped running, and says whether it has spooled requests to send. */
     boolean sealSpool() {
         if (spool != null && !spool.seal()) {
@@ -173,7 +193,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     /** Adds a request, whose arguments are the words from {@code from} up to {@code to}, to its history. */
     void beginRequest(long sender, int method, int[] words, int from, int to) {
-        servedByMethod[method]++;
+        cohort.served[method]++;
         beginRequest(Fold.words(Fold.of(history, (sender << 16) + method), words, from, to));
     }
 
