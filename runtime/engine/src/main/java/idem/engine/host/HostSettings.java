@@ -15,7 +15,7 @@ public record HostSettings(int cores, long heapBytes, long backlogBytes, Tuning 
     public static final long ENDLESS_HEAP = Long.MAX_VALUE;
 
     private static final long LEAST_STANDBY_BYTES = 2 << 20;
-    private static final long SLICE_NS = 4_000_000;
+    private static final long SLICE_NS = Long.getLong("slice", 4_000_000);
     private static final long BRIEF_TURN_NS = 16_000;
     private static final int POLL_QUANTUM = 256;
 
