@@ -14,7 +14,7 @@
 We guessed that packing waited for the log's cold memory, and that a scratch array would cure that. It was the passes instead: the JIT checks every index of a loop whose stride is not a constant, so only fewer turns help.
 Touching a batch's cache lines before unpacking it gained nothing clear. Taking the salt out of the hash's loop took that from 3.3 and 3.5 ns to 2.8 and 2.7, with the same values.
 
-**Not packing within a machine lost.** The design expected it to gain. Whole runs of `flood`, seed 1, on eight nodes of one quiet machine of 32 cores, took 687 and 656 core-seconds with the old packing, and 697 and 688 with none.
+**Not packing within a machine lost.** The design expected it to gain. Whole runs of `flood`, seed 1, on eight nodes of one quiet machine of 32 cores, took 687 and 656 core-seconds with the old packing, and 697 and 688 with none (`3a61de64`).
 The largest node also took 120 to 180 MiB more. So everything that leaves a node is packed, and the engine need not know which nodes share a machine.
 
 **Decision.** `Columns` takes columns in pairs. A pair whose first three rows need over 48 bits is copied as it is, which gives up at most a byte of the eight.

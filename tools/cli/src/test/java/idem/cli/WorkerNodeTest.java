@@ -84,6 +84,17 @@ class WorkerNodeTest {
     }
 
     @Test
+    void aProgramIsCutForTheCoresThatAreYetToCome() throws Exception {
+        start(0, "--found");
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().live()).hasSize(1));
+
+            assertThat(shardsFor(64, client)).isGreaterThanOrEqualTo(64);
+            assertThat(shardsFor(0, client)).isLessThan(64);
+        }
+    }
+
+    @Test
     void nodesWithAFolderForTheirStateWriteNothingBesideTheirCredentials() throws Exception {
         Path state = folder.resolve("volume/state");
         start(0, "--found", "--state=" + state);
@@ -112,6 +123,26 @@ class WorkerNodeTest {
 
         assertThat(node.waitFor()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
         assertThat(folder.resolve("log-0")).content().contains(advice);
+    }
+
+    private int shardsFor(int cores, ClusterClient client) throws InterruptedException {
+        Invocation submitted = Invocation.of(
+                "submit",
+                "stencil",
+                "--set=width=30",
+                "--set=height=30",
+                "--set=steps=100000000",
+                "--set=report_every=1000000",
+                "--cores=" + cores,
+                "--detach",
+                "--cluster=" + cluster);
+        assertThat(submitted.exitCode()).as(submitted.err()).isZero();
+        long run = Long.parseLong(submitted.out().strip());
+        eventually(() -> assertThat(client.numbered(run).owners()).isNotEmpty());
+        int shards = client.numbered(run).owners().size();
+        assertThat(Invocation.of("cancel", run, "--cluster=" + cluster).exitCode())
+                .isZero();
+        return shards;
     }
 
     private Process start(int index, String... options) throws IOException {
