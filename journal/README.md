@@ -123,6 +123,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
 - [stubs-as-cursors](stubs-as-cursors.md): the sending side as it was built, what each change gained, and where the time goes now.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
+- [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
 - [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
 - [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
