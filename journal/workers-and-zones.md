@@ -25,6 +25,9 @@ A worker is forgotten after 30 s. A wrong guess costs it a new join, or at worst
 The rules for stale disks ask the addresses of seats, and not the roster, so they are as they were. A recovery still asks a forgotten server.
 
 Views carry only the records that changed, and so can't say that one has gone. Rather than tombstones, a node that is from before an erasure is sent the whole roster.
+Erasure also ends the rule that a record's place is its number. `Roster.join` still relied on that, so a node that returned afterwards overwrote another's record, or made the entry throw. `LedgerTest` has both cases.
+
+A test of erasure passed only by chance at first. The worker that it had cut off answered the leader through the machines that were rented later, and so was lost only with the last of them.
 
 ## One slow node
 A node ten times slower made `Pipeline` take 2.77 times as long. Its slowness was capped at three, and was forgotten within seconds of its being relieved. Lifting both (`570f9859`) gave 1.58 on that run of 30 s, but 3.07 on one of a minute, so the gain is not shown.

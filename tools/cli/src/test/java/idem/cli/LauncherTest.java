@@ -23,6 +23,7 @@ class LauncherTest {
     void copyTheLauncher() throws IOException {
         Files.createDirectories(root.resolve("scripts"));
         Files.createFile(Files.createDirectories(root.resolve("cli/target/lib")).resolve("jvm.options"));
+        Files.createFile(root.resolve("cli/target/lib/idem-cli.jar"));
         for (String script : new String[] {"idem", "scripts/find-jdk", "scripts/mvn"}) {
             Files.copy(Path.of("../..", script), root.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
         }
@@ -53,6 +54,7 @@ class LauncherTest {
     void aCopyWithoutItsJarsSaysWhereToGetThem() throws Exception {
         jdk("jdks/good", "25");
         Files.delete(root.resolve("cli/target/lib/jvm.options"));
+        Files.delete(root.resolve("cli/target/lib/idem-cli.jar"));
         Files.delete(root.resolve("cli/target/lib"));
         assertThat(refusal("")).contains("cli/target/lib is missing or incomplete; copy it");
     }
