@@ -22,8 +22,9 @@ class LauncherTest {
     @BeforeEach
     void copyTheLauncher() throws IOException {
         Files.createDirectories(root.resolve("scripts"));
-        Files.createFile(Files.createDirectories(root.resolve("cli/target/lib")).resolve("jvm.options"));
-        Files.createFile(root.resolve("cli/target/lib/idem-cli.jar"));
+        Path lib = Files.createDirectories(root.resolve("cli/target/lib"));
+        Files.createFile(lib.resolve("jvm.options"));
+        Files.createFile(lib.resolve("idem-cli.jar"));
         for (String script : new String[] {"idem", "scripts/find-jdk", "scripts/mvn"}) {
             Files.copy(Path.of("../..", script), root.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
         }
