@@ -63,6 +63,7 @@ public final class BatchReceiver {
         while (in.position() < segmentsEnd) {
             Inbox inbox = channelTable.receiving(in.signed(), in.signed(), in.unsigned() != 0);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
+            inbox.stamp(Header.stampOf(header));
             segment(inbox, in, batch, cells);
         }
         if (leastSlackNs != Long.MAX_VALUE) {

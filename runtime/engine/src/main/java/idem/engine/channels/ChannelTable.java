@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.links.Header;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.blocks.Blocks;
@@ -50,6 +51,11 @@ public final class ChannelTable implements Deliveries {
 
     /** How many of those are still queued. */
     long queuedWords;
+
+    /** The latest stamp that a batch has had, and how many of the queued words came with it. */
+    int stamp = Header.NO_STAMP;
+
+    long stampedWords;
 
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     private long forgottenImbalance;
@@ -152,11 +158,16 @@ public final class ChannelTable implements Deliveries {
                 - groups.stream().mapToLong(InboxGroup::digest).sum();
     }
 
-    /** Writes its part of a checkpoint. */
-    public void write(CellWriter held, ImageWriter out) {
+    /** Estimates how much of its queues the checkpoint of {@code epoch} would hold, if it were taken now. */
+    public long bytesToStore(int epoch) {
+        return (queuedWords - (epoch == stamp ? stampedWords : 0)) * Integer.BYTES;
+    }
+
+    /** Writes its part of a checkpoint, which need not hold the queued requests whose stamp is {@code leftOut}. */
+    public void write(int leftOut, CellWriter held, ImageWriter out) {
         out.writeLong(forgottenImbalance);
         out.writeInt(groups.size());
-        var queues = new QueueImage(blocks, out, held::add);
+        var queues = new QueueImage(blocks, leftOut, out, held::add);
         groups.forEach(group -> group.write(queues, out));
     }
 

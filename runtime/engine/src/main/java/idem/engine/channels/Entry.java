@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.wire.WordBuffer;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
 
@@ -125,6 +126,23 @@ public final class Entry {
             count -= framing(words[entry]);
         }
         return count;
+    }
+
+    /** Counts the positions of the entry at {@code at}, or of its first request if it is a run. */
+    static int firstPositions(int[] words, int at) {
+        return isRun(words[at]) ? stride(words[at]) : end(words, at) - at;
+    }
+
+    /** Copies the first so many {@code positions} of the entries from {@code at} on. Only a run may be cut. */
+    static void copyFirst(int positions, int[] words, int at, WordBuffer out) {
+        for (int entry = at, left = positions; left > 0; entry = end(words, entry)) {
+            int length = Math.min(end(words, entry) - entry, framing(words[entry]) + left);
+            out.append(words, entry, entry + length);
+            if (isRun(words[entry])) {
+                out.set(out.size() - length + 1, length - 2);
+            }
+            left -= length - framing(words[entry]);
+        }
     }
 
     /** Counts the requests in the entries between two indexes. */

@@ -1,5 +1,7 @@
 package idem.engine.channels;
 
+import idem.verifier.program.ObjectIds;
+import idem.engine.links.Header;
 import idem.engine.blocks.BlockPool;
 import idem.engine.blocks.Blocks;
 import idem.engine.calls.Protocol;
@@ -42,6 +44,11 @@ public final class Inbox extends BlockQueue {
     long received;
 
     long hash;
+
+    /** The words from {@link #stampedFrom} on were sent after the sender's checkpoint of this epoch. */
+    private int stamp = Header.NO_STAMP;
+
+    long stampedFrom;
 
     /** Whether its sender has yet to {@link CatchUp}. */
     boolean doubted;
@@ -234,6 +241,28 @@ public final class Inbox extends BlockQueue {
         return delay.onArrival(consumed, received, nowNs);
     }
 
+    /** Hears the stamp of the words that come next. A child's channel ignores it, since it may be forgotten before a replay. */
+    void stamp(int next) {
+        if (next > stamp && !ObjectIds.isChild(sender) && !ObjectIds.isChild(receiver)) {
+            stamp = next;
+            stampedFrom = received;
+            if (next > table.stamp) {
+                table.stamp = next;
+                table.stampedWords = 0;
+            }
+        }
+    }
+
+    /** Has a restored inbox forget that the positions came which its checkpoint left out. */
+    void rewind(long positions, long hashBefore) {
+        received -= positions;
+        hash = hashBefore;
+    }
+
+    boolean isStamped(int epoch) {
+        return stamp == epoch && epoch != Header.NO_STAMP;
+    }
+
     /** Takes over a chain of blocks from a sender in the same shard. */
     void takeBlocks(long first, long last, long positions) {
         if (positions < LEAST_LINKED_POSITIONS && first == last && !isEmpty()) {
@@ -408,6 +437,7 @@ public final class Inbox extends BlockQueue {
     private void receive(long positions) {
         received += positions;
         table.queuedWords += positions;
+table.stampedWords += isStamped(table.stamp) ? positions : 0;
         group.changed = true;
     }
 
@@ -415,6 +445,7 @@ public final class Inbox extends BlockQueue {
     private void consume(long positions) {
         consumed += positions;
         table.queuedWords -= positions;
+table.stampedWords -= isStamped(table.stamp) ? Math.clamp(consumed - stampedFrom, 0, positions) : 0;
         group.changed = true;
         requireNoneLost();
         if (rowWords > 0 && isEmpty()) {

@@ -83,14 +83,14 @@ final class InboxGroup {
         var counters = new ByteSource(in.readSealed().bytes());
         for (int i = 0; i < count; i++) {
             Inbox inbox = readCounters(table, counters);
-            table.receivedWords += inbox.isSorted() ? 0 : inbox.received;
-            table.queuedWords += inbox.received - inbox.consumed;
             if (inbox.consumed < inbox.received) {
                 QueueImage.read(inbox, table.futures()::named, in);
                 if (inbox.isSorted()) {
                     inbox.readRows(in);
                 }
             }
+            table.receivedWords += inbox.isSorted() ? 0 : inbox.received;
+            table.queuedWords += inbox.received - inbox.consumed;
         }
     }
 

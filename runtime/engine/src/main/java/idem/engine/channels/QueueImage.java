@@ -18,7 +18,7 @@ import java.util.function.Function;
  * {@link PackedBlocks} if they are long enough.
  *
  * <pre>
- * queue   = (stretch, futures)* | END
+ * queue   = (stretch, futures)* | END | positions left out | the hash before those, if any
  * stretch = SEALED, words, positions, sealed bytes, positions that have been served | PLAIN, words, bytes
  * futures = (true, caller, number)* | false
  * </pre>
@@ -35,29 +35,44 @@ final class QueueImage {
     private static final int MOST_SEALED_WORDS = (32 << 10) - Blocks.ENTRIES;
 
     private final Blocks blocks;
+    private final int leftOut;
     private final ImageWriter out;
     private final Consumer<Cell> held;
     private final WordBuffer gathered = new WordBuffer();
     private final ByteSink packed = new ByteSink();
 
-    /** Makes a writer that gives {@code held} each future that a queue mentions. */
-    QueueImage(Blocks blocks, ImageWriter out, Consumer<Cell> held) {
+    /** Makes a writer that cuts queues at the stamp {@code leftOut}, and gives {@code held} each future that a queue mentions. */
+    QueueImage(Blocks blocks, int leftOut, ImageWriter out, Consumer<Cell> held) {
         this.blocks = blocks;
-        this.out = out;
+        this.leftOut = leftOut;
+this.out = out;
         this.held = held;
     }
 
-    void write(BlockQueue queue) {
-        for (long before = 0, block = queue.head; block != 0; block = blocks.next(before)) {
+    /** Writes a queue that is not empty. */
+    void write(Inbox queue) {
+        QueueCut cut = QueueCut.of(queue, leftOut);
+        for (long before = 0, block = queue.head; block != cut.block(); block = blocks.next(before)) {
             before = queue.packed.sourceOf(block) instanceof Saved saved
                     ? writeSealed(queue, block, saved)
-                    : writeStretch(queue, before, queue.packed.isPacked(block) ? queue.unpack(before, block) : block);
+                    : writeStretch(queue, before, queue.packed.isPacked(block) ? queue.unpack(before, block) : block, cut.block());
         }
+        if (cut.keptPositions() > 0) {
+            gathered.clear();
+            Entry.copyFirst(cut.keptPositions(), blocks.array(cut.block()), queue.firstUnread(cut.block()), gathered);
+            writePlain(cut.block(), blocks.next(cut.block()));
+        }
+        // The live shard lets go of any future that its checkpoint does not hold.
+        forEachFuture(cut.block(), 0, held);
         out.writeInt(END);
+        out.writeLong(queue.received - cut.position());
+        if (cut.block() != 0) {
+            out.writeLong(cut.hash());
+        }
     }
 
-    /** Fills an empty queue. */
-    static void read(BlockQueue queue, Function<FutureName, Cell> futures, ImageReader in) {
+    /** Fills an inbox that has its counters already, and takes them back to where the queue was cut. */
+    static void read(Inbox queue, Function<FutureName, Cell> futures, ImageReader in) {
         for (int kind; (kind = in.readInt()) != END; ) {
             if (kind == SEALED) {
                 readSealed(queue, in);
@@ -69,6 +84,10 @@ final class QueueImage {
             while (in.readBoolean()) {
                 queue.blocks.mention(queue.tail, futures.apply(new FutureName(in.readLong(), in.readLong())));
             }
+        }
+        long leftOutPositions = in.readLong();
+        if (leftOutPositions > 0) {
+queue.rewind(leftOutPositions, in.readLong());
         }
     }
 
@@ -92,27 +111,19 @@ final class QueueImage {
         return block;
     }
 
-    /** Writes the unsealed blocks from {@code first} on, or some of them, and returns the block that now ends those. */
-    private long writeStretch(BlockQueue queue, long before, long first) {
-        long last = gather(queue, first);
+    /** Writes the unsealed blocks from {@code first} up to {@code limit}, or some of them, and returns the block that now ends those. */
+    private long writeStretch(BlockQueue queue, long before, long first, long limit) {
+        long last = gather(queue, first, limit);
         long after = blocks.next(last);
-        int[] words = gathered.array();
-        int count = gathered.size();
-        packed.clear();
-        EntryCodec.pack(words, 0, count, packed);
-        if (count < LEAST_SEALED_WORDS) {
-            out.writeInt(PLAIN);
-            out.writeInt(count);
-            out.writeBytes(packed.toArray());
-            writeFutures(first, after);
+        int words = gathered.size();
+        if (words < LEAST_SEALED_WORDS) {
+            writePlain(first, after);
             return last;
         }
-        var saved = new Saved(count, Entry.positionsBetween(words, 0, count), new Sealed(packed.toArray()));
+        var saved = new Saved(words, Entry.positionsBetween(gathered.array(), 0, words), new Sealed(packGathered()));
         long whole = queue.packed.add(saved);
+        forEachFuture(first, after, future -> blocks.mention(whole, future));
         for (long block = first, next; block != after; block = next) {
-            for (int i = 0; i < blocks.mentionCount(block); i++) {
-                blocks.mention(whole, blocks.mentioned(block, i));
-            }
             next = blocks.next(block);
             blocks.free(block);
         }
@@ -122,11 +133,11 @@ final class QueueImage {
     }
 
     /** Copies the entries of one stretch, and returns its last block. */
-    private long gather(BlockQueue queue, long first) {
+    private long gather(BlockQueue queue, long first, long limit) {
         gathered.clear();
         for (long block = first; ; block = queue.loadAfter(block)) {
             gathered.append(blocks.array(block), queue.firstUnread(block), queue.endOf(block));
-            if (block == queue.tail || !mayGather(queue, blocks.next(block))) {
+            if (blocks.next(block) == limit || !mayGather(queue, blocks.next(block))) {
                 return block;
             }
         }
@@ -141,16 +152,35 @@ final class QueueImage {
         };
     }
 
+    /** Writes what has been gathered from some blocks. */
+    private void writePlain(long first, long after) {
+        out.writeInt(PLAIN);
+        out.writeInt(gathered.size());
+        out.writeBytes(packGathered());
+        writeFutures(first, after);
+    }
+
+    private byte[] packGathered() {
+        packed.clear();
+        EntryCodec.pack(gathered.array(), 0, gathered.size(), packed);
+        return packed.toArray();
+    }
+
     private void writeFutures(long first, long after) {
+        forEachFuture(first, after, future -> {
+            held.accept(future);
+            out.writeBoolean(true);
+            out.writeLong(future.caller());
+            out.writeLong(future.number());
+        });
+        out.writeBoolean(false);
+    }
+
+    private void forEachFuture(long first, long after, Consumer<Cell> action) {
         for (long block = first; block != after; block = blocks.next(block)) {
             for (int i = 0; i < blocks.mentionCount(block); i++) {
-                Cell future = blocks.mentioned(block, i);
-                held.accept(future);
-                out.writeBoolean(true);
-                out.writeLong(future.caller());
-                out.writeLong(future.number());
+                action.accept(blocks.mentioned(block, i));
             }
         }
-        out.writeBoolean(false);
     }
 }

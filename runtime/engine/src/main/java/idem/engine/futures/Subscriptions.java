@@ -70,6 +70,7 @@ public final class Subscriptions implements FutureTable.Listener {
     private boolean mayWithdraw;
     private long nowNs;
     private long activity;
+    private long expiringParcels;
     private long keptBytes;
     private long keptBytesAtCheckpoint;
 
@@ -295,6 +296,11 @@ public final class Subscriptions implements FutureTable.Listener {
         keptBytes -= keptBytesAtCheckpoint;
     }
 
+    /** Counts the parcels that it has sent which a shard refuses if it has taken a later checkpoint than this one. */
+    public long expiringParcels() {
+        return expiringParcels;
+    }
+
     public long activity() {
         return activity;
     }
@@ -332,12 +338,17 @@ public final class Subscriptions implements FutureTable.Listener {
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {
         List<Cell> small = cells.stream().filter(cell -> !cell.large).toList();
         if (!small.isEmpty()) {
-            relay.spread(ValueBatch.ofSmall(origin, small, checkpointed, chain), nodes);
+            spread(ValueBatch.ofSmall(origin, small, checkpointed, chain), nodes);
         }
         cells.stream()
                 .filter(cell -> cell.large)
                 .distinct()
-                .forEach(cell -> relay.spread(ValueBatch.ofLarge(origin, cell, checkpointed, chain), nodes));
+                .forEach(cell -> spread(ValueBatch.ofLarge(origin, cell, checkpointed, chain), nodes));
+    }
+
+    private void spread(ValueBatch parcel, List<Integer> nodes) {
+        expiringParcels += parcel.goodUntil() == ValueBatch.FOR_EVER ? 0 : 1;
+        relay.spread(parcel, nodes);
     }
 
     private SubscriberTree audienceOf(Cell cell) {

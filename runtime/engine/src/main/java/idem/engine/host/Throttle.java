@@ -41,6 +41,7 @@ final class Throttle {
 
     /** Decides whether the objects may run in this turn, and claims room for an image if a checkpoint is due. */
     void review(Shard running) {
+        running.reviewCheckpoint(share.lacksRoom());
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
         boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());

@@ -12,16 +12,18 @@ import java.nio.ByteOrder;
  * <pre>
  * byte  0     4         8               12          16                20     24    32      40             48
  *       kind  to shard  to incarnation  from shard  from incarnation  round  time
- * BATCH                                                                            number  log start      body ...
+ * BATCH                                                                            number  log start      stamp, body ...
  * PROBE                                                                            sent    log start
  * ACK                                                                              taken   at checkpoint  its epoch, gap, linger
  * </pre>
  *
  * The round counts how often the sender has gone back, so that it goes back only once for each loss. The time is
- * when it left, by the {@link idem.engine.trace.RunClock}.
+ * when it left, by the {@link idem.engine.trace.RunClock}. A batch's <em>stamp</em> is the epoch of its sender's latest
+ * checkpoint if it was made after that, and otherwise {@link #NO_STAMP}.
  */
 public final class Header {
-    public static final int BATCH_BYTES = 48;
+    public static final int BATCH_BYTES = 52;
+    public static final int NO_STAMP = 0;
 
     static final int ROUND = 20;
     static final int TIME = 24;
@@ -54,6 +56,10 @@ public final class Header {
         return getInt(packet, 16);
     }
 
+    public static int stampOf(byte[] batch) {
+        return getInt(batch, EPOCH);
+    }
+
     public static long sentUs(byte[] packet) {
         return getLong(packet, TIME);
     }
@@ -64,7 +70,7 @@ public final class Header {
 
     /** The two ends of a link, as seen from one of them. */
     record Route(int shard, int incarnation, int peer, Owner peerOwner) {
-        byte[] stamp(byte[] packet, PacketKind kind, int round, long count, long floor) {
+        byte[] address(byte[] packet, PacketKind kind, int round, long count, long floor) {
             setInt(packet, 0, kind.code());
             setInt(packet, 4, peer);
             setInt(packet, 8, peerOwner.incarnation());

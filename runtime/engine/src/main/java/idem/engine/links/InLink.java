@@ -15,6 +15,11 @@ final class InLink {
     private final LingerEstimator slack = new LingerEstimator();
     private long taken;
     private long takenAtCheckpoint;
+
+    /** The latest stamp, and the first batch that had it. */
+    private int stamp = Header.NO_STAMP;
+
+    private long firstStamped;
     private long unackedBytes;
     private long ackedTaken;
     private OptionalLong owedSinceNs = OptionalLong.empty();
@@ -33,8 +38,9 @@ final class InLink {
         return route.peerOwner().incarnation();
     }
 
-    long taken() {
-        return taken;
+    /** Counts the batches that a checkpoint holds whole, if it leaves out requests with that stamp. */
+    long covered(int leftOut) {
+        return leftOut != Header.NO_STAMP && leftOut == stamp ? firstStamped : taken;
     }
 
     /** Takes a batch or probe, answers if need be, and says whether it is the next batch in order. */
@@ -47,6 +53,10 @@ final class InLink {
         boolean gap = number > taken;
         boolean next = !probe && number == taken;
         if (next) {
+            if (Header.stampOf(packet) > stamp) {
+                stamp = Header.stampOf(packet);
+                firstStamped = number;
+            }
             taken++;
         }
         unackedBytes += Header.BATCH_BYTES + bodyBytes;
@@ -89,7 +99,7 @@ final class InLink {
     }
 
     private void acknowledge(int checkpointed, boolean gap, long lingerNs) {
-        byte[] ack = route.stamp(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
+        byte[] ack = route.address(new byte[Header.ACK_BYTES], PacketKind.ACK, round, taken, takenAtCheckpoint);
         Header.setInt(ack, Header.EPOCH, checkpointed);
         Header.setInt(ack, Header.GAP, gap ? 1 : 0);
         Header.setInt(ack, Header.LINGER, slack.lingerNs());

@@ -50,6 +50,8 @@ public final class Links {
     private long logBytes;
     private long backlogBytes;
     private long remoteBatches;
+    private long sentBytes;
+    private long receivedBytes;
 
     /** The batches with requests that have left the node in this turn, and in the last turn that sent any. */
     private int batchesInTurn;
@@ -86,6 +88,16 @@ public final class Links {
     /** Counts the batches that were sent to other nodes. */
     public long remoteBatches() {
         return remoteBatches;
+    }
+
+    /** Counts the bytes of the batches that it has made since its latest checkpoint. */
+    public long sentBytes() {
+        return sentBytes;
+    }
+
+    /** Counts the bytes of the batches that it has taken since then. */
+    public long receivedBytes() {
+        return receivedBytes;
     }
 
     /** Returns the traffic of the {@code elapsedNs} since the last call. */
@@ -150,7 +162,9 @@ public final class Links {
         }
         OutLink link = to(receiver);
         backlogBytes -= link.backlogBytes();
-        logBytes += link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
+        int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
+logBytes += bytes;
+sentBytes += bytes;
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -204,6 +218,7 @@ public final class Links {
         boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, bodyBytes, checkpointed);
         updateTimer(peer);
+        receivedBytes += next ? Header.BATCH_BYTES + bodyBytes : 0;
         return next;
     }
 
@@ -259,8 +274,10 @@ public final class Links {
         checkpointed = epoch;
         long nowNs = nanoClock.getAsLong();
         incoming.values().forEach(InLink::checkpoint);
-        outgoing.forEach((peer, link) -> link.checkpoint(isDear(peer) && !toConfirm.contains(peer), nowNs));
+        outgoing.forEach((peer, link) -> link.checkpoint(epoch, isDear(peer) && !toConfirm.contains(peer), nowNs));
         toConfirm.clear();
+sentBytes = 0;
+receivedBytes = 0;
     }
 
     /** Says whether the checkpoint has heard from all the receivers that it asked. */
@@ -282,13 +299,13 @@ public final class Links {
         return gather(OutLink::log);
     }
 
-    /** Returns each sender, its incarnation, and how many of its batches have been taken. */
-    public long[] positions() {
+    /** Returns each sender, its incarnation, and how many of its batches are in a checkpoint that leaves out that stamp. */
+    public long[] positions(int leftOut) {
         return incoming.entrySet().stream()
                 .flatMapToLong(link -> LongStream.of(
                         link.getKey(),
                         link.getValue().senderIncarnation(),
-                        link.getValue().taken()))
+                        link.getValue().covered(leftOut)))
                 .toArray();
     }
 
@@ -344,7 +361,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(burst, new Log(pages), routeTo(peer));
+            link = new OutLink(burst, new Log(pages), routeTo(peer), checkpointed);
             outgoing.put(peer, link);
         }
         return link;

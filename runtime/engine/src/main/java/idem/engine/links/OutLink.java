@@ -49,13 +49,17 @@ final class OutLink {
     private long ackedAtCheckpoint;
     private int ackedCheckpointEpoch;
 
+    /** The epoch of the sender's latest checkpoint. */
+    private int checkpointed;
+
     private long endAtCheckpoint;
     /** The checkpoint waits for the acks of the batches before this one. */
     private long awaitedEnd;
 
     private long coveredAtSeal;
 
-    OutLink(PacketBuffer burst, Log bytes, Header.Route route) {
+    OutLink(PacketBuffer burst, Log bytes, Header.Route route, int checkpointed) {
+ this.checkpointed = checkpointed;
         this.burst = burst;
         this.bytes = bytes;
         this.route = route;
@@ -153,7 +157,7 @@ final class OutLink {
             probedNs = nowNs;
             burst.add(
                     node(),
-                    route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart),
+                    route.address(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart),
                     probeLingerNs);
         }
     }
@@ -182,8 +186,9 @@ final class OutLink {
      * Asks what has arrived, unless the checkpoint {@code mayStore} a few batches instead. It does so only once for any
      * batch, so a run that has come to rest is soon seen to have.
      */
-    void checkpoint(boolean mayStore, long nowNs) {
+    void checkpoint(int epoch, boolean mayStore, long nowNs) {
         boolean stores = mayStore && acked >= endAtCheckpoint && sent == end() && unackedBytes <= MOST_UNASKED_BYTES;
+        checkpointed = epoch;
         endAtCheckpoint = end();
         if (!stores) {
             awaitedEnd = endAtCheckpoint;
@@ -229,9 +234,21 @@ final class OutLink {
         return log.subList((int) (Math.min(covered(epoch), limit) - logStart), (int) (limit - logStart));
     }
 
-    /** What a receiver took before it heard the call will be in its checkpoint, or the epoch will not commit. */
+    /**
+     * What a receiver took before its checkpoint will be in that, or the epoch will not commit. But it may leave out what was
+     * made after the sender's.
+     */
     private long covered(int epoch) {
-        return Math.max(logStart, ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint);
+        long taken = ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint;
+        return Math.max(logStart, Math.min(taken, firstStamped(epoch)));
+    }
+
+    private long firstStamped(int epoch) {
+        return epoch == checkpointed ? endAtCheckpoint : end();
+    }
+
+    private int stampOf(long number) {
+        return number < endAtCheckpoint ? Header.NO_STAMP : checkpointed;
     }
 
     /** Says whether a checkpoint, or batches beyond the window, are waiting for an ack. */
@@ -252,7 +269,8 @@ final class OutLink {
     }
 
     private void transmit(Logged batch, long packetLingerNs) {
-        byte[] header = route.stamp(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent++, logStart);
+        byte[] header = route.address(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent, logStart);
+ Header.setInt(header, Header.EPOCH, stampOf(sent++));
         burst.add(node(), header, batch.share(), packetLingerNs);
         unackedBytes += batch.bytes();
     }

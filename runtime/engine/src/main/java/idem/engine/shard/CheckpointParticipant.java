@@ -27,12 +27,16 @@ interface CheckpointParticipant {
         /** Takes the values that may be stored later, or is null if all go in the image. */
         final @Nullable DeferredValues deferred;
 
+        /** The stamp of the queued requests that it need not hold. An interim checkpoint has none. */
+        final int leftOut;
+
         Set<FutureName> valuesInUse = Set.of();
 
-        Draft(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred) {
+        Draft(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred, int leftOut) {
             this.out = out;
             this.held = held;
             this.deferred = deferred;
+this.leftOut = leftOut;
         }
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.links.Header;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
 import idem.engine.protocol.Report;
@@ -108,7 +109,7 @@ final class Checkpointer {
         parts.subscriptions.checkpoint(parts.futures);
 
         var deferred = new DeferredValues();
-        ShardImage.Snapshot snapshot = shardImage.write(checkpoints.foundation(epoch), deferred);
+        ShardImage.Snapshot snapshot = shardImage.write(checkpoints.foundation(epoch), deferred, epoch);
         Image image = snapshot.image();
         pinner.pin(epoch, snapshot.valuesInUse());
         parts.dispatch.flush();
@@ -139,7 +140,7 @@ final class Checkpointer {
         long startNs = slices.beginSnapshot();
         parts.dispatch.flush();
         parts.links.flush();
-        Image image = shardImage.write(interims.foundation(epoch), null).image();
+        Image image = shardImage.write(interims.foundation(epoch), null, Header.NO_STAMP).image();
         long snapshotNs = slices.endSnapshot() - startNs;
         interims.observe(snapshotNs, image.newBytes());
         long bytes = interims.send(image, parts.links.logs(), epoch, slices.enteredNs(), replayNs(), slices.steps());

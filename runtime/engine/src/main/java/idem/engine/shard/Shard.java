@@ -44,6 +44,7 @@ public final class Shard {
     private final Pinner pinner;
     private final ReplayCheck replays;
     private final Checkpointer checkpointer;
+    private final CheckpointDelay delay;
     private Direction.Standing standing;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
@@ -54,6 +55,7 @@ public final class Shard {
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
+delay = new CheckpointDelay(parts);
     }
 
     public void start(byte[] initialImage) {
@@ -205,11 +207,18 @@ public final class Shard {
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.hasTimers();
+        return parts.links.hasTimers() || parts.results.hasTimers() || delay.isWaitingIn(standing.epoch());
+    }
+
+    /** Decides whether a checkpoint that has been called for is due now, or is to wait. */
+    public void reviewCheckpoint(boolean nodeLacksRoom) {
+        if (isCheckpointCalledFor()) {
+            delay.review(standing.epoch(), nodeLacksRoom, slices.enteredNs(), slices.activity());
+        }
     }
 
     public boolean isCheckpointDue() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.epoch();
+        return isCheckpointCalledFor() && !delay.isWaitingIn(standing.epoch());
     }
 
     public void checkpointIfDue() {
@@ -390,6 +399,10 @@ public final class Shard {
     /** Names the object that ran last, which is the likely cause if the shard has failed. */
     public String lastRunning() {
         return slices.lastRunning();
+    }
+
+    private boolean isCheckpointCalledFor() {
+        return standing.checkpointWanted() && parts.links.checkpointed() < standing.epoch();
     }
 
     /** Gets on with storing results and checkpoints. */

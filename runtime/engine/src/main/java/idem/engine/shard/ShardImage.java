@@ -33,9 +33,9 @@ final class ShardImage {
                 new ObjectsPart(parts), new FuturesPart(parts), new ResultsPart(parts), new LinksPart(parts.links));
     }
 
-    Snapshot write(ImageChain foundation, @Nullable DeferredValues deferred) {
+    Snapshot write(ImageChain foundation, @Nullable DeferredValues deferred, int leftOut) {
         var out = new ImageWriter(parts.world.program().statics(), foundation, parts.paging);
-        var draft = new CheckpointParticipant.Draft(out, CellWriter.forCheckpointOf(parts.futures), deferred);
+        var draft = new CheckpointParticipant.Draft(out, CellWriter.forCheckpointOf(parts.futures), deferred, leftOut);
         participants.forEach(participant -> participant.write(draft));
         return new Snapshot(out.finish(), draft.valuesInUse);
     }
@@ -60,7 +60,7 @@ final class ShardImage {
         @Override
         public void write(Draft draft) {
             parts.sends.write(draft.out);
-            parts.post.write(draft.held, draft.out);
+            parts.post.write(draft.leftOut, draft.held, draft.out);
             PopulationImage.write(parts.population, parts.services, draft.held, draft.out);
             TaskImage.write(parts.tasks, draft.held.producers(), draft.out);
         }
@@ -116,7 +116,7 @@ final class ShardImage {
     private record LinksPart(Links links) implements CheckpointParticipant {
         @Override
         public void write(Draft draft) {
-            draft.out.writeLongs(links.positions());
+            draft.out.writeLongs(links.positions(draft.leftOut));
         }
 
         @Override

@@ -54,6 +54,45 @@ class InboxTest {
     }
 
     @Test
+    void whatACheckpointLeftOutIsTakenAgainFromWhereTheStampBegan() {
+        long leftOut = 0;
+        for (int seed = 0; seed < 300; seed++) {
+            var random = new Random(31L * seed << 20);
+            List<Item> sent = new RandomStreams(random).next(800, 0);
+            int firstStamped = random.nextInt(sent.size());
+            shard = new ReceivingShard(1 << 20);
+            sendInParts(sent, 0, firstStamped, random);
+            shard.inbox(0).stamp(shard.epoch);
+            sendInParts(sent, firstStamped, sent.size(), random);
+            List<Item> served = new ArrayList<>();
+            serveUpTo(random.nextInt(sent.size()), served);
+            long toStore = shard.table.bytesToStore(shard.epoch);
+
+            shard = shard.restored();
+
+            long stored = shard.inbox(0).countRequests();
+            assertThat(stored).as("seed %d", seed).isEqualTo(Math.max(1, firstStamped - served.size()));
+            assertThat(toStore).as("seed %d", seed).isEqualTo(firstStamped > served.size() ? shard.table.queuedBytes() : 0);
+            leftOut += sent.size() - served.size() - stored;
+            sendInParts(sent, firstStamped, sent.size(), random);
+            serveUpTo(sent.size(), served);
+            assertThat(served).as("seed %d", seed).isEqualTo(sent);
+        }
+        assertThat(leftOut).isGreaterThan(10_000);
+    }
+
+    @Test
+    void theNextEpochStoresWhatWasLeftOutThoughNothingHasChanged() {
+        shard.inbox(0).stamp(shard.epoch);
+        shard.send(0, noise(10, 1), 0, 10);
+        assertThat(shard.restored().inbox(0).countRequests()).isEqualTo(1);
+
+        shard.epoch++;
+
+        assertThat(ReceivingShard.serve(shard.restored().inbox(0), 99)).isEqualTo(noise(10, 1));
+    }
+
+    @Test
     void aReplayThatDiffersIsCaughtBeforeItsNewRequestsAreQueued() {
         shard.send(0, noise(10, 1), 0, 10);
 
@@ -122,6 +161,19 @@ class InboxTest {
         assertThat(abandoned.newBytes()).isLessThan(committed.newBytes() / 10);
         assertThat(ReceivingShard.serve(shard.restored().inbox(77), 9))
                 .isEqualTo(noise(3, 77).subList(1, 3));
+    }
+
+    private void sendInParts(List<Item> stream, int from, int to, Random random) {
+        for (int start = from, end; start < to; start = end) {
+            end = Math.min(to, start + 1 + random.nextInt(100));
+            shard.send(0, stream, start, end);
+        }
+    }
+
+    private void serveUpTo(int count, List<Item> served) {
+        while (served.size() < count) {
+            served.addAll(ReceivingShard.serve(shard.inbox(0), count - served.size()));
+        }
     }
 
     private static List<Item> noise(int requests, int seed) {

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static idem.engine.channels.ReceivingShard.NO_FUTURE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +66,20 @@ class MergeTest {
         assertThat(ReceivingShard.serve(merge.next(), 9)).containsExactly(early);
         assertThat(merge.next().isEmpty()).isTrue();
         assertThat(merge.awaitedSender()).isEqualTo(1);
+    }
+
+    @Test
+    void aReplayIsHeldToAKeyThatLetAnotherSenderBeServed() {
+        var shard = new ReceivingShard(1 << 20);
+        shard.inbox(0).stamp(shard.epoch);
+        shard.send(0, List.of(new Item(0, 9, 0, NO_FUTURE), new Item(0, 10, 0, NO_FUTURE)), 0, 2);
+        shard.deliver(1, List.of(new Item(0, 7, 1, NO_FUTURE)));
+        assertThat(ReceivingShard.serve(shard.merge(2).next(), 9)).extracting(Item::key).containsExactly(7);
+
+        ReceivingShard restored = shard.restored();
+
+        assertThatThrownBy(() -> restored.send(0, List.of(new Item(0, 5, 0, NO_FUTURE)), 0, 1))
+                .isInstanceOf(DivergenceException.class);
     }
 
     private static List<Item> merged(List<List<Item>> sent, RandomStreams streams, Random random) {

@@ -52,6 +52,9 @@ final class ReceivingShard {
     final ChannelTable table;
     private final long queueBytes;
 
+    /** The epoch of the checkpoints that it takes. */
+    int epoch = 1;
+
     /** A request, or a mark if that is its code. */
     record Item(int code, int key, int serial, int future) {}
 
@@ -140,7 +143,7 @@ final class ReceivingShard {
 
     Image checkpoint(ImageChain previous) {
         var out = new ImageWriter(STATICS, previous);
-        table.write(CellWriter.forMessage(), out);
+        table.write(epoch, CellWriter.forMessage(), out);
         return out.finish();
     }
 

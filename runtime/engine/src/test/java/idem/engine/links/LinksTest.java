@@ -59,6 +59,36 @@ class LinksTest {
         assertAsks(1);
     }
 
+    @Test
+    void whatWasMadeAfterTheCheckpointOutlivesItsCommitThoughItWasAcked() {
+        send(OutLink.MOST_UNASKED_BYTES + 1);
+        assertAsks(1);
+        send(OutLink.WINDOW_BYTES);
+        assertThat(carry(receiver, sender)).as("acks").hasSize(1);
+
+        assertThat(sender.seal()).isEmpty();
+        sender.commit();
+
+        assertThat(sender.isDurable(RECEIVER, 0)).isTrue();
+        assertThat(sender.isDurable(RECEIVER, 1)).isFalse();
+        assertThat(receiver.positions(1)).as("the checkpoint's batches").endsWith(1);
+        assertThat(receiver.positions(Header.NO_STAMP)).as("an interim one's").endsWith(2);
+    }
+
+    @Test
+    void aBatchIsStampedByWhenItWasMadeAndNotByWhenItLeaves() {
+        send(OutLink.WINDOW_BYTES);
+        send(100);
+        var _ = checkpoint(1);
+        send(100);
+        var _ = carry(receiver, sender);
+
+        assertThat(carry(sender, receiver))
+                .filteredOn(packet -> PacketKind.of(packet.bytes()) == PacketKind.BATCH)
+                .extracting(packet -> Header.stampOf(packet.bytes()))
+                .containsExactly(Header.NO_STAMP, 1);
+    }
+
     private void assertAsks(int epoch) {
         assertThat(checkpoint(epoch))
                 .extracting(packet -> PacketKind.of(packet.bytes()))
