@@ -1,11 +1,11 @@
 package idem.engine.channels;
 
-import idem.engine.links.Header;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.blocks.Blocks;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureTable;
+import idem.engine.links.Header;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;

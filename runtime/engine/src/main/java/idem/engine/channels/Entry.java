@@ -1,8 +1,8 @@
 package idem.engine.channels;
 
-import idem.engine.wire.WordBuffer;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
+import idem.engine.wire.WordBuffer;
 
 /**
  * The layout of one entry in a stream. A <em>run</em> holds any number of flat requests of one method, and any other entry

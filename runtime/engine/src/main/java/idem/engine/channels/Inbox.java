@@ -1,17 +1,17 @@
 package idem.engine.channels;
 
-import idem.verifier.program.ObjectIds;
-import idem.engine.links.Header;
 import idem.engine.blocks.BlockPool;
 import idem.engine.blocks.Blocks;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Words;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
+import idem.engine.links.Header;
 import idem.engine.ports.SharedBytes;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.ByteSource;
+import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -437,7 +437,7 @@ public final class Inbox extends BlockQueue {
     private void receive(long positions) {
         received += positions;
         table.queuedWords += positions;
-table.stampedWords += isStamped(table.stamp) ? positions : 0;
+        table.stampedWords += isStamped(table.stamp) ? positions : 0;
         group.changed = true;
     }
 
@@ -445,7 +445,7 @@ table.stampedWords += isStamped(table.stamp) ? positions : 0;
     private void consume(long positions) {
         consumed += positions;
         table.queuedWords -= positions;
-table.stampedWords -= isStamped(table.stamp) ? Math.clamp(consumed - stampedFrom, 0, positions) : 0;
+        table.stampedWords -= isStamped(table.stamp) ? Math.clamp(consumed - stampedFrom, 0, positions) : 0;
         group.changed = true;
         requireNoneLost();
         if (rowWords > 0 && isEmpty()) {

@@ -20,7 +20,8 @@ record QueueCut(long block, int keptPositions, long position, long hash) {
         for (long block = first; block != 0; block = blocks.next(block)) {
             start -= positionsIn(inbox, block);
         }
-        long position = Math.max(inbox.stampedFrom, start + (first == inbox.head ? Entry.firstPositions(inbox.array(), inbox.at) : 0));
+        long position = Math.max(
+                inbox.stampedFrom, start + (first == inbox.head ? Entry.firstPositions(inbox.array(), inbox.at) : 0));
         for (; first != 0 && start + positionsIn(inbox, first) <= position; first = blocks.next(first)) {
             start += positionsIn(inbox, first);
         }

@@ -45,7 +45,7 @@ final class QueueImage {
     QueueImage(Blocks blocks, int leftOut, ImageWriter out, Consumer<Cell> held) {
         this.blocks = blocks;
         this.leftOut = leftOut;
-this.out = out;
+        this.out = out;
         this.held = held;
     }
 
@@ -55,7 +55,11 @@ this.out = out;
         for (long before = 0, block = queue.head; block != cut.block(); block = blocks.next(before)) {
             before = queue.packed.sourceOf(block) instanceof Saved saved
                     ? writeSealed(queue, block, saved)
-                    : writeStretch(queue, before, queue.packed.isPacked(block) ? queue.unpack(before, block) : block, cut.block());
+                    : writeStretch(
+                            queue,
+                            before,
+                            queue.packed.isPacked(block) ? queue.unpack(before, block) : block,
+                            cut.block());
         }
         if (cut.keptPositions() > 0) {
             gathered.clear();
@@ -87,7 +91,7 @@ this.out = out;
         }
         long leftOutPositions = in.readLong();
         if (leftOutPositions > 0) {
-queue.rewind(leftOutPositions, in.readLong());
+            queue.rewind(leftOutPositions, in.readLong());
         }
     }
 

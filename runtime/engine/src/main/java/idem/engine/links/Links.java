@@ -163,8 +163,8 @@ public final class Links {
         OutLink link = to(receiver);
         backlogBytes -= link.backlogBytes();
         int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
-logBytes += bytes;
-sentBytes += bytes;
+        logBytes += bytes;
+        sentBytes += bytes;
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -276,18 +276,23 @@ sentBytes += bytes;
         incoming.values().forEach(InLink::checkpoint);
         outgoing.forEach((peer, link) -> link.checkpoint(epoch, isDear(peer) && !toConfirm.contains(peer), nowNs));
         toConfirm.clear();
-sentBytes = 0;
-receivedBytes = 0;
+        sentBytes = 0;
+        receivedBytes = 0;
     }
 
     /** Says whether the checkpoint has heard from all the receivers that it asked. */
     public boolean canSeal() {
-        return outgoing.values().stream().allMatch(OutLink::canSeal);
+        return outgoing.values().stream().allMatch(link -> link.canSeal(checkpointed));
     }
 
     /** Says whether all that was sent before the checkpoint is known to have arrived. */
     public boolean hasAllArrived() {
         return outgoing.values().stream().allMatch(OutLink::hasAllArrived);
+    }
+
+    /** Says whether a seal that was made in {@code epoch} may have relied on the checkpoint of a receiver that is now lost. */
+    public boolean hasLostReceiverSince(int epoch) {
+        return outgoing.values().stream().anyMatch(link -> link.logBytes() > 0 && link.wasReplacedAfter(epoch));
     }
 
     public List<InFlight> seal() {

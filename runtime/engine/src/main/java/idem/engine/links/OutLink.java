@@ -196,8 +196,13 @@ final class OutLink {
         }
     }
 
-    boolean canSeal() {
-        return acked >= awaitedEnd;
+    boolean canSeal(int epoch) {
+        return acked >= awaitedEnd || wasReplacedAfter(epoch);
+    }
+
+    /** Says whether the receiver has got a new owner since {@code epoch}, and so takes no checkpoint of that. */
+    boolean wasReplacedAfter(int epoch) {
+        return route.peerOwner().incarnation() > epoch;
     }
 
     boolean hasAllArrived() {
@@ -239,6 +244,9 @@ final class OutLink {
      * made after the sender's.
      */
     private long covered(int epoch) {
+        if (wasReplacedAfter(epoch)) {
+            return logStart;
+        }
         long taken = ackedCheckpointEpoch < epoch ? acked : ackedAtCheckpoint;
         return Math.max(logStart, Math.min(taken, firstStamped(epoch)));
     }

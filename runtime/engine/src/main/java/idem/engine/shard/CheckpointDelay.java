@@ -48,7 +48,8 @@ final class CheckpointDelay {
         if (openEpoch != epoch) {
             epoch = openEpoch;
             calledNs = nowNs;
-            acceptableBytes = Math.max(bytesToStore / REST_DIVISOR, parts.world.tuning().queueBytes() / BUDGET_DIVISOR);
+            acceptableBytes =
+                    Math.max(bytesToStore / REST_DIVISOR, parts.world.tuning().queueBytes() / BUDGET_DIVISOR);
             expiringParcels = parts.subscriptions.expiringParcels();
             waiting = parts.links.receivedBytes() > LEAST_INFLOW_RATIO * parts.links.sentBytes();
         }

@@ -36,7 +36,7 @@ interface CheckpointParticipant {
             this.out = out;
             this.held = held;
             this.deferred = deferred;
-this.leftOut = leftOut;
+            this.leftOut = leftOut;
         }
     }
 }

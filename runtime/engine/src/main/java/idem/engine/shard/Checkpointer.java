@@ -1,8 +1,9 @@
 package idem.engine.shard;
 
-import idem.engine.links.Header;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
+import idem.engine.links.Header;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.serving.InitialState;
@@ -53,9 +54,11 @@ final class Checkpointer {
     }
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
-    void takeIfDue(int epoch, boolean isCheckpointDue) {
+    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
+        int epoch = standing.epoch();
         if (isCheckpointDue) {
-            checkpoint(epoch);
+            // Once a sender has been replaced, the link from it no longer shows which batches had the stamp.
+            checkpoint(standing.checkpointEpoch(), standing.checkpointEpoch() == epoch ? epoch : Header.NO_STAMP);
         } else if (interims.isDue(
                 slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
             takeInterim(epoch);
@@ -72,8 +75,9 @@ final class Checkpointer {
 
     /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
     void endEpoch(int committed) {
+        boolean partial = checkpoints.isCarried();
         if (checkpoints.close(committed)) {
-            shardImage.commit(committed);
+            shardImage.commit(committed, partial);
             parts.meter.commit();
             interims.committed(slices.enteredNs());
         }
@@ -100,7 +104,7 @@ final class Checkpointer {
         return replayNs() - interims.sparedReplayNs();
     }
 
-    private void checkpoint(int epoch) {
+    private void checkpoint(int epoch, int leftOut) {
         long startNs = slices.beginSnapshot();
         parts.futures.sightings().checkpoint();
         pinner.withdraw();
@@ -109,7 +113,7 @@ final class Checkpointer {
         parts.subscriptions.checkpoint(parts.futures);
 
         var deferred = new DeferredValues();
-        ShardImage.Snapshot snapshot = shardImage.write(checkpoints.foundation(epoch), deferred, epoch);
+        ShardImage.Snapshot snapshot = shardImage.write(checkpoints.foundation(epoch), deferred, leftOut);
         Image image = snapshot.image();
         pinner.pin(epoch, snapshot.valuesInUse());
         parts.dispatch.flush();
@@ -140,7 +144,9 @@ final class Checkpointer {
         long startNs = slices.beginSnapshot();
         parts.dispatch.flush();
         parts.links.flush();
-        Image image = shardImage.write(interims.foundation(epoch), null, Header.NO_STAMP).image();
+        Image image = shardImage
+                .write(interims.foundation(epoch), null, Header.NO_STAMP)
+                .image();
         long snapshotNs = slices.endSnapshot() - startNs;
         interims.observe(snapshotNs, image.newBytes());
         long bytes = interims.send(image, parts.links.logs(), epoch, slices.enteredNs(), replayNs(), slices.steps());

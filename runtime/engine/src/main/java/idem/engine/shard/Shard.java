@@ -113,13 +113,18 @@ delay = new CheckpointDelay(parts);
     public void see(RunView outlook) {
         Direction.Standing next = outlook.standing();
         if (next.epoch() != standing.epoch()) {
-            checkpointer.endEpoch(next.committed());
+            if (next.checkpointEpoch() != standing.checkpointEpoch()) {
+                checkpointer.endEpoch(next.committed());
+            }
             parts.links.follow(outlook.owners());
             if (next.committed() != standing.committed()) {
                 parts.sends.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
+            if (next.checkpointEpoch() < next.epoch()) {
+                checkpointer.checkpoints.carryInto(next.epoch());
+            }
         }
         standing = next;
     }
@@ -210,10 +215,10 @@ delay = new CheckpointDelay(parts);
         return parts.links.hasTimers() || parts.results.hasTimers() || delay.isWaitingIn(standing.epoch());
     }
 
-    /** Decides whether a checkpoint that has been called for is due now, or is to wait. */
+    /** Decides whether a checkpoint that has been called for is due now, or is to wait. None waits beyond its own epoch. */
     public void reviewCheckpoint(boolean nodeLacksRoom) {
         if (isCheckpointCalledFor()) {
-            delay.review(standing.epoch(), nodeLacksRoom, slices.enteredNs(), slices.activity());
+            delay.review(standing.checkpointEpoch(), nodeLacksRoom, slices.enteredNs(), slices.activity());
         }
     }
 
@@ -222,7 +227,7 @@ delay = new CheckpointDelay(parts);
     }
 
     public void checkpointIfDue() {
-        checkpointer.takeIfDue(standing.epoch(), isCheckpointDue());
+        checkpointer.takeIfDue(standing, isCheckpointDue());
         slices.turnToMessages();
     }
 
@@ -402,7 +407,7 @@ delay = new CheckpointDelay(parts);
     }
 
     private boolean isCheckpointCalledFor() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.epoch();
+        return standing.checkpointWanted() && parts.links.checkpointed() < standing.checkpointEpoch() && parts.incarnation <= standing.checkpointEpoch();
     }
 
     /** Gets on with storing results and checkpoints. */

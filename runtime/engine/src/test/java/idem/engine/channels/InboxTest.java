@@ -72,7 +72,9 @@ class InboxTest {
 
             long stored = shard.inbox(0).countRequests();
             assertThat(stored).as("seed %d", seed).isEqualTo(Math.max(1, firstStamped - served.size()));
-            assertThat(toStore).as("seed %d", seed).isEqualTo(firstStamped > served.size() ? shard.table.queuedBytes() : 0);
+            assertThat(toStore)
+                    .as("seed %d", seed)
+                    .isEqualTo(firstStamped > served.size() ? shard.table.queuedBytes() : 0);
             leftOut += sent.size() - served.size() - stored;
             sendInParts(sent, firstStamped, sent.size(), random);
             serveUpTo(sent.size(), served);

@@ -1,8 +1,8 @@
 package idem.engine.channels;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static idem.engine.channels.ReceivingShard.NO_FUTURE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.engine.channels.ReceivingShard.Item;
 import idem.engine.snapshot.ImageChain;
@@ -74,7 +74,9 @@ class MergeTest {
         shard.inbox(0).stamp(shard.epoch);
         shard.send(0, List.of(new Item(0, 9, 0, NO_FUTURE), new Item(0, 10, 0, NO_FUTURE)), 0, 2);
         shard.deliver(1, List.of(new Item(0, 7, 1, NO_FUTURE)));
-        assertThat(ReceivingShard.serve(shard.merge(2).next(), 9)).extracting(Item::key).containsExactly(7);
+        assertThat(ReceivingShard.serve(shard.merge(2).next(), 9))
+                .extracting(Item::key)
+                .containsExactly(7);
 
         ReceivingShard restored = shard.restored();
 
