@@ -1,6 +1,5 @@
 package idem.testkit.simulation;
 
-import idem.engine.host.HostSettings;
 import static idem.testkit.simulation.Patch.field;
 import static idem.testkit.simulation.Patch.hook;
 import static idem.testkit.simulation.Patch.load;
@@ -12,6 +11,7 @@ import idem.api.Merged;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.host.HostSettings;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Scramble;
 import idem.examples.common.Sizes;
@@ -34,7 +34,8 @@ public class StaggeredCheckpointsTest {
 
     @Test
     void aReceiverThatWaitsStoresFarLess() throws Exception {
-        Patch neverWaits = Patch.result("idem/engine/shard/CheckpointDelay", "isWaitingIn", new InsnNode(Opcodes.ICONST_0));
+        Patch neverWaits =
+                Patch.result("idem/engine/shard/CheckpointDelay", "isWaitingIn", new InsnNode(Opcodes.ICONST_0));
         long atOnce = PatchedIdem.run(List.of(neverWaits), StaggeredCheckpointsTest.class, "bytesStored");
 
         assertThat(bytesStored()).isLessThan(atOnce / 2);
@@ -50,8 +51,6 @@ public class StaggeredCheckpointsTest {
     void itDoesUnderAnySchedule() throws Exception {
         assertThat(breachesWith(PROBE, "campaign")).isEmpty();
     }
-
-
 
     @Test
     void aRestoredLinkThatSkipsWhatWasLeftOutIsCaught() throws Exception {
@@ -84,13 +83,18 @@ public class StaggeredCheckpointsTest {
 
     public static List<String> campaign() {
         int schedules = Integer.getInteger("idem.schedules", 100);
-        Subject subject = Workload.sized(Uneven.class, "rounds=60", "requests=40").subject();
-        return breaches(Campaign.run(subject, Integer.getInteger("idem.skip", 0), schedules, 4).failures(), schedules / 10);
+        Subject subject =
+                Workload.sized(Uneven.class, "rounds=60", "requests=40").subject();
+        return breaches(
+                Campaign.run(subject, Integer.getInteger("idem.skip", 0), schedules, 4)
+                        .failures(),
+                schedules / 10);
     }
 
     private static List<String> breaches(List<Verdict> verdicts, int leastRewound) {
         List<String> breaches = new ArrayList<>();
-        verdicts.forEach(verdict -> verdict.violations().forEach(breach -> breaches.add("seed " + verdict.seed() + ": " + breach)));
+        verdicts.forEach(verdict ->
+                verdict.violations().forEach(breach -> breaches.add("seed " + verdict.seed() + ": " + breach)));
         if (Hooks.REACHED.of(REWOUND) < leastRewound) {
             breaches.add("only " + Hooks.REACHED.of(REWOUND) + " " + REWOUND);
         }
@@ -104,7 +108,17 @@ public class StaggeredCheckpointsTest {
     private static Script script() {
         return new Script(
                 Workload.sized(Uneven.class, "rounds=1200", "requests=1000"),
-                new Conditions(5, 5, new HostSettings(1, 1 << 30, new Tuning(MS, 64, 1 << 18, false)), MS / 100, MS, MS, MS, Timeline.SECOND, 0, 0));
+                new Conditions(
+                        5,
+                        5,
+                        new HostSettings(1, 1 << 30, new Tuning(MS, 64, 1 << 18, false)),
+                        MS / 100,
+                        MS,
+                        MS,
+                        MS,
+                        Timeline.SECOND,
+                        0,
+                        0));
     }
 
     /** A sink merges a quick source with a slow one, so the first always has a queue. Its requests carry futures. */
@@ -137,7 +151,14 @@ public class StaggeredCheckpointsTest {
                         sink.report(rounds * requests);
                     })
                     .start();
-            wiring.create("slow", Floods.Source.class, new Slow(sink, wiring.create("clock", Rates.class, round -> Future.of(0L)), rounds, requests))
+            wiring.create(
+                            "slow",
+                            Floods.Source.class,
+                            new Slow(
+                                    sink,
+                                    wiring.create("clock", Rates.class, round -> Future.of(0L)),
+                                    rounds,
+                                    requests))
                     .start();
         }
 
@@ -145,7 +166,9 @@ public class StaggeredCheckpointsTest {
             @Override
             public void start() {
                 for (int round = 0; round < rounds; round++) {
-                    sink.mark((long) round * requests + clock.of(round).get() + clock.of(round).get());
+                    sink.mark((long) round * requests
+                            + clock.of(round).get()
+                            + clock.of(round).get());
                 }
                 sink.close();
             }

@@ -59,7 +59,7 @@ final class OutLink {
     private long coveredAtSeal;
 
     OutLink(PacketBuffer burst, Log bytes, Header.Route route, int checkpointed) {
- this.checkpointed = checkpointed;
+        this.checkpointed = checkpointed;
         this.burst = burst;
         this.bytes = bytes;
         this.route = route;
@@ -278,7 +278,7 @@ final class OutLink {
 
     private void transmit(Logged batch, long packetLingerNs) {
         byte[] header = route.address(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent, logStart);
- Header.setInt(header, Header.EPOCH, stampOf(sent++));
+        Header.setInt(header, Header.EPOCH, stampOf(sent++));
         burst.add(node(), header, batch.share(), packetLingerNs);
         unackedBytes += batch.bytes();
     }

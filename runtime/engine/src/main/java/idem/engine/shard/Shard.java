@@ -55,7 +55,7 @@ public final class Shard {
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
-delay = new CheckpointDelay(parts);
+        delay = new CheckpointDelay(parts);
     }
 
     public void start(byte[] initialImage) {
@@ -407,7 +407,9 @@ delay = new CheckpointDelay(parts);
     }
 
     private boolean isCheckpointCalledFor() {
-        return standing.checkpointWanted() && parts.links.checkpointed() < standing.checkpointEpoch() && parts.incarnation <= standing.checkpointEpoch();
+        return standing.checkpointWanted()
+                && parts.links.checkpointed() < standing.checkpointEpoch()
+                && parts.incarnation <= standing.checkpointEpoch();
     }
 
     /** Gets on with storing results and checkpoints. */
