@@ -49,6 +49,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [independent-checkpoints-or-epochs](independent-checkpoints-or-epochs.md): two designs, both built and measured.
 - [tables-without-addresses](tables-without-addresses.md): one answer from a hash table, whatever its keys do.
 - [exact-snapshots](exact-snapshots.md): restoring an object as if it had never moved.
+- [idle-objects-in-checkpoints](idle-objects-in-checkpoints.md): repeating what was written of idle objects, without reading them.
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [large-state](large-state.md): checkpoints of millions of small objects that cost what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
@@ -58,6 +59,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
+- [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
+- [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
 - [store-for-terabytes](store-for-terabytes.md): a design, not yet built, for blobs as lists of chunks and for one list of each run's results.
 
@@ -104,6 +107,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [working-through-a-stall](working-through-a-stall.md): tasks, and how nodes work ahead while a fault holds up the rest.
 - [earlier-phases-first](earlier-phases-first.md): why equal shares left cores idle, and nodes that come back.
 - [a-thousand-processes](a-thousand-processes.md): a thousand nodes on one machine.
+- [a-task-is-one-object](a-task-is-one-object.md): tasks without cells, and which of their words checkpoints store.
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -51,6 +52,34 @@ class RentedMachinesTest {
         world.rent(false, zone);
         scene.finish();
         assertThat(rolledBackToMs).containsExactly(fallbackMs);
+    }
+
+    @Test
+    void aRunThatDoesNotFitTheServersWaitsForNewWorkers() {
+        var scene = new Scene(Periods.on(9, 600), Conditions.standard(9), new Fleet(3, 0), 1);
+        World world = scene.world;
+        world.workers().forEach(world::destroy);
+        scene.await(
+                "their being forgotten",
+                60,
+                () -> world.history.ledger().roster().members() == 3);
+
+        for (int time = 0; time < 4; time++) {
+            scene.pass(3);
+            world.servers.forEach(server -> server.node.runOutOfMemory(1));
+        }
+
+        scene.pass(40);
+        assertThat(scene.simulation
+                        .client
+                        .cluster()
+                        .orElseThrow()
+                        .runs()
+                        .getFirst()
+                        .holdup())
+                .contains("add nodes");
+        IntStream.range(0, 6).forEach(_ -> world.rent(true, ""));
+        scene.finish();
     }
 
     @Test
@@ -106,18 +135,56 @@ class RentedMachinesTest {
     }
 
     @Test
-    void aServerIsForgottenAfterAnHour() {
+    void theRecordsOfManyWorkersThatHaveGoneAreErasedEverywhere() {
+        var scene = new Scene(Periods.on(2, 20), Conditions.standard(4), new Fleet(3, 0), 1);
+        World world = scene.world;
+        world.partition(world.workers(), Scene.seconds(90));
+
+        for (int batch = 0; batch < 10; batch++) {
+            List<Server> before = List.copyOf(world.servers);
+            IntStream.range(0, 8).forEach(_ -> world.rent(true, ""));
+            scene.pass(3);
+            world.others(before).forEach(world::destroy);
+        }
+        scene.pass(60);
+
+        scene.finish();
+        scene.pass(2);
+        List<NodeRecord> records = world.history.ledger().roster().disks();
+        assertThat(records).hasSizeLessThan(30);
+        assertThat(records.getLast().disk())
+                .as("of the worker that was only cut off")
+                .isEqualTo(84);
+        assertThat(world.servers)
+                .allSatisfy(server -> assertThat(
+                                server.node.member.membership().directory().records())
+                        .containsExactlyElementsOf(records));
+    }
+
+    @Test
+    void aServerIsForgottenAfterAnHourAndMayReturnWithAnOldDisk() {
         var scene = new Scene(Periods.on(2, 5), 3, 1);
         World world = scene.world;
+        Server away = scene.followers().getFirst();
+        ModelDisk old = away.disk.copy();
         scene.finish();
 
-        world.destroy(scene.followers().getFirst());
+        world.destroy(away);
 
         assertThat(scene.await(
                         "its being forgotten",
                         3700,
                         () -> world.history.ledger().roster().members() == 2))
                 .isGreaterThan(3600);
+        away.disk = old;
+        world.servers.add(away);
+        scene.cutPower();
+        world.boot(away);
+        scene.pass(20);
+        world.servers.forEach(world::boot);
+        scene.pass(20);
+        scene.finish();
+        assertThat(scene.voters()).hasSize(3);
     }
 
     @Test

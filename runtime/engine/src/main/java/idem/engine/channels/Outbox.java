@@ -286,7 +286,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     /** Notes that a future is being put in a message, and returns its cell. */
     Cell escape(NamedFuture<?> future) {
-        var cell = (Cell) future;
+        Cell cell = Cell.of(future);
         sends.futures().escape(cell);
         return cell;
     }

@@ -55,12 +55,18 @@ final class Checkpointer {
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
     void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
+        parts.tasks.setMoving(interims.isMoving());
         int epoch = standing.epoch();
         if (isCheckpointDue) {
             // Once a sender has been replaced, the link from it no longer shows which batches had the stamp.
             checkpoint(standing.checkpointEpoch(), standing.checkpointEpoch() == epoch ? epoch : Header.NO_STAMP);
         } else if (interims.isDue(
-                slices.enteredNs(), replayNs(), parts.links.logBytes(), slices.steps(), parts.hasAwakeObjects())) {
+                slices.enteredNs(),
+                replayNs(),
+                parts.tasks.redoneNs(),
+                parts.links.logBytes(),
+                slices.steps(),
+                parts.hasAwakeObjects())) {
             takeInterim(epoch);
         }
         interims.offerIfOwed(epoch, slices.enteredNs());

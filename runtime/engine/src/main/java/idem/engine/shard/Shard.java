@@ -56,6 +56,8 @@ public final class Shard {
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
         delay = new CheckpointDelay(parts);
+        // Its host may have missed the view of the epoch in which it got this owner.
+        carryCheckpointInto(standing);
     }
 
     public void start(byte[] initialImage) {
@@ -122,9 +124,7 @@ public final class Shard {
                 parts.stalls.commit();
             }
             replays.follow(outlook.owners());
-            if (next.checkpointEpoch() < next.epoch()) {
-                checkpointer.checkpoints.carryInto(next.epoch());
-            }
+            carryCheckpointInto(next);
         }
         standing = next;
     }
@@ -410,6 +410,12 @@ public final class Shard {
         return standing.checkpointWanted()
                 && parts.links.checkpointed() < standing.checkpointEpoch()
                 && parts.incarnation <= standing.checkpointEpoch();
+    }
+
+    private void carryCheckpointInto(Direction.Standing next) {
+        if (next.checkpointEpoch() < next.epoch()) {
+            checkpointer.checkpoints.carryInto(next.epoch());
+        }
     }
 
     /** Gets on with storing results and checkpoints. */
