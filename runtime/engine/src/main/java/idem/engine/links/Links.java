@@ -90,12 +90,12 @@ public final class Links {
         return remoteBatches;
     }
 
-    /** Counts the bytes of the batches that it has made since its latest checkpoint. */
+    /** Counts the bytes of the batches that it has lately made. Each checkpoint halves the count. */
     public long sentBytes() {
         return sentBytes;
     }
 
-    /** Counts the bytes of the batches that it has taken since then. */
+    /** Counts those that it has taken, in the same way. */
     public long receivedBytes() {
         return receivedBytes;
     }
@@ -276,8 +276,8 @@ public final class Links {
         incoming.values().forEach(InLink::checkpoint);
         outgoing.forEach((peer, link) -> link.checkpoint(epoch, isDear(peer) && !toConfirm.contains(peer), nowNs));
         toConfirm.clear();
-        sentBytes = 0;
-        receivedBytes = 0;
+        sentBytes /= 2;
+        receivedBytes /= 2;
     }
 
     /** Says whether the checkpoint has heard from all the receivers that it asked. */

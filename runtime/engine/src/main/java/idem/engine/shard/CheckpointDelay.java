@@ -51,9 +51,10 @@ final class CheckpointDelay {
             acceptableBytes =
                     Math.max(bytesToStore / REST_DIVISOR, parts.world.tuning().queueBytes() / BUDGET_DIVISOR);
             expiringParcels = parts.subscriptions.expiringParcels();
-            waiting = parts.links.receivedBytes() > LEAST_INFLOW_RATIO * parts.links.sentBytes();
+            waiting = true;
         }
         waiting &= bytesToStore > acceptableBytes
+                && parts.links.receivedBytes() > LEAST_INFLOW_RATIO * parts.links.sentBytes()
                 && !nodeLacksRoom
                 && nowNs - calledNs < LONGEST_NS
                 && nowNs - activeNs < LONGEST_IDLE_NS
