@@ -84,7 +84,7 @@ public class StaggeredCheckpointsTest {
     public static List<String> campaign() {
         int schedules = Integer.getInteger("idem.schedules", 100);
         Subject subject =
-                Workload.sized(Uneven.class, "rounds=60", "requests=40").subject();
+                Workload.sized(Uneven.class, "rounds=150", "requests=40").subject();
         return breaches(
                 Campaign.run(subject, Integer.getInteger("idem.skip", 0), schedules, 4)
                         .failures(),

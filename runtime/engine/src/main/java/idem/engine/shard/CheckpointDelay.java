@@ -15,6 +15,9 @@ final class CheckpointDelay {
     /** Whatever a shard sends while it waits must be stored, so it must have been receiving this many times as much. */
     private static final int LEAST_INFLOW_RATIO = 4;
 
+    /** Queues that hold more than this part of what has lately come are being filled, and will not drain soon. */
+    private static final int LEAST_TURNOVER = 2;
+
     /** The wait ends when this part is left of what there was to store, or this part of the shard's budget for queues. */
     private static final int REST_DIVISOR = 8;
 
@@ -55,6 +58,7 @@ final class CheckpointDelay {
         }
         waiting &= bytesToStore > acceptableBytes
                 && parts.links.receivedBytes() > LEAST_INFLOW_RATIO * parts.links.sentBytes()
+                && parts.links.receivedBytes() > LEAST_TURNOVER * bytesToStore
                 && !nodeLacksRoom
                 && nowNs - calledNs < LONGEST_NS
                 && nowNs - activeNs < LONGEST_IDLE_NS
