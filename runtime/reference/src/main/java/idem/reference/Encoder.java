@@ -4,6 +4,7 @@ import idem.api.RequestFailedException;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
+import idem.verifier.program.ValueTooLargeError;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
@@ -60,6 +61,7 @@ final class Encoder {
     }
 
     private Words finish() {
+        ValueTooLargeError.requireFits(length);
         return new Words(
                 length == words.length ? words : Arrays.copyOf(words, length),
                 named.isEmpty() ? List.of() : List.copyOf(named));

@@ -3,7 +3,6 @@ package idem.verifier.vectorizer.plan;
 import static idem.verifier.vectorizer.ir.Operation.ITERATION;
 import static idem.verifier.vectorizer.ir.Operation.LOAD;
 import static idem.verifier.vectorizer.ir.Operation.LOAD_NEXT;
-import static idem.verifier.vectorizer.ir.Operation.RESULT;
 import static idem.verifier.vectorizer.ir.Operation.STORE;
 
 import idem.verifier.vectorizer.ir.Kind;
@@ -33,11 +32,11 @@ final class Dependences {
         stores = body.where(Node::isStore);
         accesses = body.where(node -> node.isStore() || node.is(LOAD) || node.is(LOAD_NEXT));
         for (Node node : body.where(Dependences::varies)) {
-            members.computeIfAbsent(unitOf(node), _ -> new ArrayList<>()).add(node);
+            members.computeIfAbsent(node.unit(), _ -> new ArrayList<>()).add(node);
             for (Node operand : node.operands()) {
-                if (varies(operand) && !(node.isCarried() && node.stride() != null)) {
-                    needsOf(unitOf(node)).add(unitOf(operand));
-                    users.computeIfAbsent(unitOf(operand), _ -> new HashSet<>()).add(unitOf(node));
+                if (varies(operand) && !node.isInduction()) {
+                    needsOf(node.unit()).add(operand.unit());
+                    users.computeIfAbsent(operand.unit(), _ -> new HashSet<>()).add(node.unit());
                 }
             }
         }
@@ -45,14 +44,6 @@ final class Dependences {
 
     static boolean varies(Node node) {
         return !node.isInvariant() && !node.is(ITERATION);
-    }
-
-    static Node unitOf(Node node) {
-        Node unit = node.is(RESULT) ? node.loop() : node;
-        while (unit.depth() > 2) {
-            unit = Objects.requireNonNull(unit.scope()).operand(0);
-        }
-        return unit.depth() == 2 ? Objects.requireNonNull(unit.scope()) : unit;
     }
 
     Set<Node> units() {
@@ -70,7 +61,8 @@ final class Dependences {
     /** {@return whether each stage that needs a unit computes it for itself} Counters are cheap, and no column can hold a reference. */
     boolean isRecomputed(Node unit) {
         return switch (unit.operation()) {
-            case PHI -> unit.stride() != null;
+            case PHI -> unit.isInduction();
+            case CONGRUENCE -> true;
             case LONG_TO_INT -> isRecomputed(unit.operand(0));
             case ADD -> unit.kind() == Kind.LONG && unit.operand(1).isInvariant() && isRecomputed(unit.operand(0));
             case LOAD_NEXT -> unit.kind() == Kind.REFERENCE || (hasVectorForm(unit) && !isOrdered(unit));
@@ -82,7 +74,7 @@ final class Dependences {
     Set<Node> serialUnits() {
         Set<Node> serial = new HashSet<>();
         for (Node unit : units()) {
-            if (unit.isCarried() && unit.stride() == null) {
+            if (unit.isRecurrence()) {
                 Set<Node> cycle = closure(unit, needs);
                 cycle.retainAll(closure(unit, users));
                 serial.addAll(cycle);
@@ -96,7 +88,7 @@ final class Dependences {
     /** {@return the units that touch an element which another iteration may store, and all that need them} */
     Set<Node> unitsOrderedByMemory() {
         Set<Node> ordered = new HashSet<>();
-        accesses.stream().filter(this::isOrdered).forEach(access -> ordered.addAll(closure(unitOf(access), users)));
+        accesses.stream().filter(this::isOrdered).forEach(access -> ordered.addAll(closure(access.unit(), users)));
         return ordered;
     }
 
