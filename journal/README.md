@@ -120,6 +120,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
+- [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
 - [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
 - [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
