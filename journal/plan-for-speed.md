@@ -12,6 +12,19 @@ How five people build [the data path](queues-in-blocks.md), [staggered checkpoin
 
 So the steps that we can name end a little short of two targets. `night` reaches 30 s only if step 5a finds a cause for the slow hops that can be removed.
 
+## Where round 1 ended
+**It gained far less than we guessed.** The guesses for the later rounds rest on the same reasoning, so start from the profiles instead.
+
+| steps | outcome | what to try next |
+| --- | --- | --- |
+| 0, 1a, 2b | [Built](stubs-as-cursors.md), with [objects in place of rows](inboxes-in-blocks.md). `flood` lost about an eighth of its CPU, with the steps below. | Fewer shards, and so fewer batches. `rally` may have become slower. |
+| 3a, 3b, 3c, 4b | [Built](what-a-turn-costs.md), without slabs or a table of objects. | [A million objects' profile](million-profile.md). |
+| 4a, 4c | [Tried](staggered-checkpoints.md#what-was-tried), and left out. | Time it at a million objects. |
+| 5a, 5b, 5c | [Built](what-a-hop-waits-for.md). | Why the plain loop waits longer for tasks than `Lanes` does. Time `FanIn` on 600 machines, and remove it if it gains nothing. |
+| 2a, 1b, 1c, 5d | Not built. No stage has a benchmark of its own. | |
+
+Rule 3 below was not kept step by step: fresh schedules and real faults ran only on some steps, and on the whole.
+
 ## How a step lands
 Earlier attempts either kept the old classes and gained a fifth, or landed whole and unread. So:
 

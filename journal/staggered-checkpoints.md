@@ -1,6 +1,6 @@
 # Staggered checkpoints: what need not be stored
 
-This is a design, and is not built yet. [The plan](plan-for-speed.md) has its steps. A figure is marked *measured*, *computed* or *guessed*.
+This is a design. [A simpler stagger](#what-was-tried) was tried, and is not in the engine. [The plan](plan-for-speed.md) has its steps. A figure is marked *measured*, *computed* or *guessed*.
 
 **Problem.** Checkpoints cost 156 ns a request at a million objects. On `night` they are 273 of the 578 KB that a node sends in a period (measured). Most of that is queued requests and tasks' arguments, which a replay could make again.
 
@@ -113,3 +113,17 @@ and a merge's first request left out, with a replay that sends a lower key.
 - **Aligned barriers.** Holding a fast sender's words until the slowest's barrier comes can deadlock with a merge or a `Selective` object.
 - **Draining queues before a checkpoint.** It empties the pipeline that hides faults.
 - **Checkpoints at each shard's own pace** [lost before](independent-checkpoints-or-epochs.md).
+
+## What was tried
+The stagger was built, and left out, since it showed no gain and had not met real faults. `git diff 1fdea116 f088410f` is its code. [A million objects](million-profile.md) wait for the disk, so try it there next.
+
+- **No ranks.** A shard waits only while it has lately received four times what it has sent, and twice what it would store. It stops when an eighth of that is left, after 1 s, after 0.1 s in which nothing
+  happens, when its node lacks room, or when it sends a value that others would refuse. So neither the plan nor the coordinator changed.
+  A first version judged the traffic once, at the call. The shards of `transpose` then waited too, and its fullest node held 44.7 MB where a test allows 37.7.
+- **The stamp is in the inbox,** with the position at which it began, and not in each block. The hash at the cut is found by subtracting that of the rest. Every queue keeps its first request. Packed blocks are stored whole.
+- **No `taken`.** A restored receiver applies the notes again, which is harmless.
+- **A checkpoint that is taken after a loss, for the epoch before it, leaves nothing out.** The link from a replaced sender no longer shows which batches had the stamp. That is reasoning, and no test reaches it.
+- The simulator does not check the six invariants one by one. `InboxTest`, `MergeTest` and `LinksTest` have the cases of the six bugs, and `StaggeredCheckpointsTest` plants one and loses each end.
+
+**No gain in CPU has been shown.** `flood`, cut to 120 periods, ran twice each way in turn, on two nodes of two cores of an overloaded machine, with the right bytes. The nodes wrote 19.0 and 13.9 bytes a request
+without the stagger, and 12.1 and 12.4 with it. A request took 181 and 167 ns without it, and 176 and 204 with it. It has not been run at a million objects, or under faults on real processes.
