@@ -46,6 +46,44 @@ class EntryCodecTest {
         assertThat(pack(entries)).hasSizeLessThan(1100);
     }
 
+    @Test
+    void requestsOfEveryKindAreCountedPackedOrNot() {
+        var random = new Random(2);
+        for (int piece = 0; piece < 200; piece++) {
+            var entries = new WordBuffer();
+            long expected = 0;
+            for (int group = random.nextInt(6); group >= 0; group--) {
+                expected += putEntries(entries, random);
+            }
+
+            assertThat(EntryCodec.countRequests(new ByteSource(pack(entries)), entries.size()))
+                    .isEqualTo(expected);
+            assertThat(Entry.requestsBetween(entries.array(), 0, entries.size()))
+                    .isEqualTo(expected);
+        }
+    }
+
+    /** Puts a run, or some entries that are alike, and returns how many requests that is. */
+    private static int putEntries(WordBuffer words, Random random) {
+        int count = 1 + random.nextInt(random.nextBoolean() ? 4 : 300);
+        int stride = 1 + random.nextInt(40);
+        int kind = random.nextInt(5);
+        if (kind < 2) {
+            words.putInt(Entry.runHeader(1, stride, kind == 1)).putInt(count * stride + 2 * kind);
+            random.ints(count * stride + 2L * kind).forEach(words::putInt);
+            return count;
+        }
+        for (int i = 0; i < count; i++) {
+            if (kind == 2) {
+                words.putInt(Entry.LONG << 16 | 1).putInt(stride);
+            } else {
+                words.putInt(stride << 16 | (kind == 3 ? 1 : Entry.MARK));
+            }
+            random.ints(stride, 0, 1000).forEach(words::putInt);
+        }
+        return kind == 4 ? 0 : count;
+    }
+
     private static void addTable(WordBuffer entries, Random random) {
         int rows = 1 + random.nextInt(1 << random.nextInt(10));
         int[] spreads =
