@@ -47,7 +47,7 @@ class TrueRecordsTest {
                 .isEqualTo(manifest.results().get("echo.txt"));
 
         Invocation verify = echo("verify");
-        assertThat(verify.out()).contains("rates.csv");
+        assertThat(verify.out()).contains("input file rates.csv in the input differs from the manifest");
         assertThat(verify.exitCode()).isEqualTo(ExitCode.RUN_FAILED);
     }
 
