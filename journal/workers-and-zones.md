@@ -27,6 +27,9 @@ The rules for stale disks ask the addresses of seats, and not the roster, so the
 Views carry only the records that changed, and so can't say that one has gone. Rather than tombstones, a node that is from before an erasure is sent the whole roster.
 Erasure also ends the rule that a record's place is its number. `Roster.join` still relied on that, so a node that returned afterwards overwrote another's record, or made the entry throw. `LedgerTest` has both cases.
 
+In at least three of 360 fresh schedules a forgotten worker never came back. Nobody calls a forgotten node, and a node sought the leader only when one that it judged was silent. These judged nobody:
+two had been admitted but had missed the view with their own record, and the third had no subject left in its last view. Such a node now asks the leader every 10 s, or 30 s while no run is going.
+
 A test of erasure passed only by chance at first. The worker that it had cut off answered the leader through the machines that were rented later, and so was lost only with the last of them.
 
 ## One slow node

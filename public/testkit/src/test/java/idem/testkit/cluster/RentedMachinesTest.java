@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -10,10 +11,12 @@ import idem.engine.run.ExecutionState;
 import idem.engine.run.Fallback;
 import idem.engine.run.RunCommand;
 import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -164,6 +167,29 @@ class RentedMachinesTest {
                 .allSatisfy(server -> assertThat(
                                 server.node.member.membership().directory().records())
                         .containsExactlyElementsOf(records));
+    }
+
+    @Test
+    void workersThatAreCutOffJustAsTheyJoinReturnAfterTheyAreForgotten() {
+        var scene = new Scene(Periods.on(2, 5), Conditions.standard(4), new Fleet(3, 0), 1);
+        World world = scene.world;
+        scene.finish();
+        var joined = new AtomicInteger();
+        // Some are admitted, but never get a view that has their own record.
+        world.history.observe(entry -> {
+            if (entry.change instanceof Entry.Join(NodeIdentity who) && joined.incrementAndGet() <= 12) {
+                world.timeline.after(
+                        joined.get() * Timeline.MS,
+                        () -> world.partition(List.of(world.serverAt(who.address())), Scene.seconds(90)));
+            }
+        });
+
+        IntStream.range(0, 12).forEach(_ -> world.rent(true, ""));
+        scene.pass(85);
+
+        assertThat(world.history.ledger().roster().members()).isEqualTo(4);
+        scene.await("their return", 60, () -> world.history.ledger().roster().members() == 16);
+        scene.finish();
     }
 
     @Test

@@ -192,7 +192,7 @@ final class FailureDetector {
         for (Watch watch : watches.values()) {
             news |= review(watch);
         }
-        if (duties.self().isLive() && watches.values().stream().noneMatch(watch -> watch.accused)) {
+        if (duties.self().isLive() && !missesAnyone() && !isOutOfTouch()) {
             contentMs = nowMs;
         } else if (news || isRepeatDue(nowMs - contentMs)) {
             complain();
@@ -203,6 +203,12 @@ final class FailureDetector {
             contentMs = nowMs;
             listener.unheeded();
         }
+    }
+
+    /** A node that watches nobody would never notice that it had been forgotten, so it asks the leader now and then. */
+    private boolean isOutOfTouch() {
+        return watches.isEmpty()
+                && !duties.leader().address().equals(duties.self().address());
     }
 
     private void giveNotice() {
