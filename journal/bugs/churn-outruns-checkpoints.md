@@ -19,6 +19,9 @@ Waiting until a layer has only one copy left would spare the copying after a sin
 On four cores, overload stretched verdicts to 13 s. A copy may then go to a machine that has gone, and its layer would wait for that request to time out. We reasoned so, and did not measure the gain. Now a copy to a suspected disk is given up, a layer's missing copies
 are made side by side, and in a cluster of up to 25 every layer goes to a voter once two holders of any are lost.
 
+A committed layer can still be lost under overload. With the 12 nodes on four cores of a busy machine, that happened in one of two trials, and in both trials of `47c79f92`, which ran beside them.
+On seven to nine cores, three of three runs finished.
+
 **What is left.** A node takes no layer of over a sixteenth of its heap, since a repair holds a whole blob. A loss also abandoned the open epoch, until [partial commits](../partial-commits.md).
 
 **Test.** `LayerRepairTest`.
