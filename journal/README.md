@@ -99,7 +99,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [taking-turns](taking-turns.md): shards that share a worker for a slice, where a small program starts, and what short rounds still cost.
 - [baseline](baseline.md): the first commit that did the main job, against which later ones are measured.
 - [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.
-- [million-profile](million-profile.md): what a request costs among a million objects, stage by stage.
+- [million-profile](million-profile.md): what a request costs among a million objects, what the run waits for, and the next bottlenecks.
 - [runs-and-sorting](runs-and-sorting.md): runs of flat requests, a merge that sorts, and queues that are packed and stored once.
 - [one-log-for-each-pair](one-log-for-each-pair.md): batches that are written once and read in place, a merge that sorts an index, and why `flood` is still not at half.
 - [one-write-a-round](one-write-a-round.md): epochs without probes, values along the grid, paced uploads, and why a period still costs 700 KB.

@@ -48,7 +48,7 @@ Neither lowered the total, so neither was kept. What is promoted lives for an ep
 With all of this, queues in blocks, the new loop compiler and a larger young generation together, a sixteenth of `million-short` on two nodes went from 494 to 330 ns a request. An eighth of `evening` went from 1,810 to 1,350 outside its sampling,
 of which the JIT still has 415, and the nodes' start and timers 236. Each is one run.
 
-**None of this has been seen at a million objects.** We tried 8 periods of `million-short` on four nodes of 16 GiB, on a quiet VM of 32 cores without AVX-512, before and after the first of these changes (`1992cd94`, `1e9ef61d`).
+**None of these changes was measured by itself at a million objects;** [another page](million-profile.md) has them all together. We first tried 8 periods of `million-short` on four nodes of 16 GiB, on a quiet VM of 32 cores without AVX-512, before and after the first of these changes (`1992cd94`, `1e9ef61d`).
 Three runs were stopped by our limit of 90 s, each having kept only about 15 cores busy. The next three ended without results, for a reason that we did not record.
 
 ## The small programs
