@@ -90,7 +90,7 @@ No run ended by itself without results, as [three earlier ones had](what-a-turn-
 ## The next bottlenecks
 They are in the order of their cost on one machine. None of the remedies has been tried.
 
-1. **Checkpoints: 43% of the critical path, and about 120 of the 368 ns,** without their garbage.
+1. **Checkpoints: 43% of the path that we traced, and about 120 of the 368 ns,** without their garbage.
    - *Commit less often.* A checkpoint's size hardly depends on how long its epoch was, and the logs' room sets that length. Queues and unstored images come out of the same quarter of the heap (`host/UncommittedBytes`).
      A log that spilled to its node's disk would write 2.5 GB a period, where checkpoints write 7.8. It would lengthen a replay.
    - *Store less.* Two thirds of the bytes are tasks and queues. A period's assessments follow from 2 million strikes, but a policy's checkpoint holds all 140 million of them.
@@ -102,8 +102,8 @@ They are in the order of their cost on one machine. None of the remedies has bee
    - A new election took up to 20 s and nine terms. Votes are synced to the disk that takes the checkpoints, where a small sync took a median of 111 ms during the run, and 0.4 ms after it. That may be why.
 3. **The collector: 74 ns, and each node is paused for a sixth of the time.** About half of each young generation is promoted, since tasks' words, queues and images all live for a period or an epoch.
    In the first minute, 90 of the nodes' 463 sampled core-seconds were the collector's copying, as the heaps grew into untouched memory. Later that was 4%.
-4. **Moves: up to 15% of the critical path.** The staggered run moved 49 shards in 18 steps, among four equal nodes. We suspect that a node which waits for a commit looks idle to the placer.
-5. **The start: the first result takes 25 to 31 s on the quiet machine, with the cluster's own start.** On the busy one, the run was accepted after 7.6 s, the shards were restored about 4 s later, and the first period took the other 29.
+4. **Moves: up to 15% of that path.** The staggered run moved 49 shards in 18 steps, among four equal nodes. We suspect that a node which waits for a commit looks idle to the placer.
+5. **The start: the first result takes 25 to 31 s on the quiet machine,** with the cluster's own start, and once took 54. On the busy one, the run was accepted after 7.6 s, the shards were restored about 4 s later, and the first period took the other 29.
    - That period runs while the heaps grow, beside a checkpoint of 4 GB, and beside the second period, whose result comes within 2 s of it in four of the six quiet runs.
    - The client has 4.1 s on one thread for the check and the wiring, of which 1.7 is `StateCopy`, and 0.4 for the partition. Packing is parallel already.
    - Restoring takes 6.8 core-seconds, of which 0.9 is `Class.forName`, once for each object and each reference (`LoadedProgram.classNamed`).
