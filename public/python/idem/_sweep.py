@@ -55,6 +55,7 @@ def sweep(
     *,
     out: StrPath,
     input: StrPath | None = None,
+    input_from: Run | None = None,
     entry: str | None = None,
     name: str | None = None,
     key: str | None = None,
@@ -79,6 +80,7 @@ def sweep(
             runs[label] = client.submit(
                 program,
                 input=input,
+                input_from=input_from,
                 settings=settings,
                 entry=entry,
                 name=f"{name or Path(program).name} {label}",

@@ -123,6 +123,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(done[1].outcome.files["price.txt"], self.folder / "total=60,shares=2/price.txt")
         self.assertEqual(len(self.client.runs(name="sweep")), 21)
 
+    def test_a_sweep_takes_an_earlier_runs_results_as_input(self) -> None:
+        budget = self.client.submit(JAR, entry="Budget")
+        budget.wait()
+        done = idem.sweep(self.client, JAR, idem.grid(shares=[2, 3]), entry="Pricing", input_from=budget, out=self.folder)
+        self.assertEqual([variant.outcome.files["price.txt"].read_text() for variant in done], ["450", "300"])
+
     def test_a_sweep_of_a_missing_jar_does_not_try_every_variant(self) -> None:
         with self.assertRaisesRegex(idem.BadInputError, "neither a jar file"):
             idem.sweep(self.client, "missing.jar", idem.grid(seed=range(6)), out=self.folder)

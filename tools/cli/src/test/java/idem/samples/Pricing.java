@@ -13,6 +13,16 @@ public final class Pricing implements Program {
         void price();
     }
 
+    /** Publishes settings, for a later run to take as its input. */
+    public static final class Budget implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("settings.csv");
+            wiring.create("pricer", Pricer.class, () -> results.publish("settings.csv", "key,value\ntotal,900\n"))
+                    .price();
+        }
+    }
+
     /** The check refuses this one. */
     public static final class ByTheClock implements Program {
         @Override
