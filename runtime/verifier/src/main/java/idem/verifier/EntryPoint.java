@@ -33,7 +33,7 @@ final class EntryPoint {
         List<String> found = programsIn(path, jar);
         if (found.size() > 1) {
             throw new BadProgramException(path + " has " + found.size() + " programs (" + some(found)
-                    + "); choose one with --program, or name it as " + ATTRIBUTE + " in the manifest");
+                    + "); choose one with --program, or name it as " + ATTRIBUTE + " in the jar's manifest");
         }
         return found.getFirst();
     }

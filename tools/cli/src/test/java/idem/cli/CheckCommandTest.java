@@ -108,7 +108,8 @@ class CheckCommandTest {
         Path jar = folder.resolve("model.jar");
         Jars.pack(folder, "com/", jar);
 
-        assertThat(Invocation.of("check", jar).err()).contains("com.acme.Seeded, com.acme.Timed", "--program");
+        assertThat(Invocation.of("check", jar).err())
+                .contains("com.acme.Seeded, com.acme.Timed", "--program", "the jar's manifest");
         assertThat(Invocation.of("check", jar, "--program", "eeded").exitCode()).isEqualTo(2);
         assertThat(Invocation.of("check", jar, "--program", "com.acme.Timed").exitCode())
                 .isEqualTo(3);
