@@ -27,3 +27,32 @@ seen to dip just after a node was removed. A real IDE, several real machines, sy
 
 **The tests.** From a fresh clone, `scripts/test` passed in 6 to 8 minutes on 32 cores, and in 11 minutes when held to
 two. Other work shared the machine both times.
+
+## A second trial, from the tarball of 0.2.0
+An independent review, by a model that wrote none of Idem, worked from the docs in an empty folder. The machine was overloaded, so it took no timings.
+
+**Worked as written.**
+- The project of `idem new` built, ran and verified.
+- Two planted bugs showed plainly. For a division by zero inside `BigDecimal`, both executors named the contract, request 731 and the caller's line. A limit that
+  was never reset showed in the log. The same model planted them, so this shows that the output has what is needed, and is no blind test.
+- A sweep of 20 variants ran from Python. A run that lost a node logged the same 180 lines, each once, as one that did not.
+- One program read three Parquet files by splits, and wrote a roll-up and an appended table of 31 MB, both in folders. A second read those by `--input-from`.
+  The command and both clients gave the same bytes and receipts. Both stages were signed and verified, and a wrong key and a changed byte were caught.
+- Six Monte Carlo kernels were written before reading `docs/vectors.md`: pi, a call option with `nextGaussian`, a Pareto layer, a compound Poisson sum, price paths and credit
+  defaults. `check --loops` called 8 of their 10 loops vectorized, with at least one in each, and `verify` agreed with `run`. Whether each kernel then ran, or gained, was not measured.
+
+| What tripped | Change |
+| --- | --- |
+| `sweep` had no `input_from`. | It has. |
+| `verify` of a jar with several programs asked for a name "in the manifest", which reads as the run's. | It says the jar's, and the docs say to give `--program` again. |
+| The dashboard called a node a worker that `status` called a server. | Both say server. |
+| `DashboardPageTest` once saw a run's failure beside a table that called it running. The table comes from the last poll, and the failure from a fresh request. | The page holds an ending back until the poll agrees. The test is unchanged. |
+| No page said how to list the input, how to see the wiring's stack, that only `submit` takes `--input-from`, or how to begin the tutorial without a clone. | The docs say so. |
+| The docs said that a manifest is not signed, and that a task stays on its machine. | They allow for signatures and lending. |
+
+**Left as it is.**
+- An exception in the wiring shows one line of source, and its stack only with `IDEM_DEBUG=1`.
+- A manifest does not name the program's class.
+- The time that `idem wait` prints is that of the wait, and not of the run.
+- The plot of results marks a lost node only if they waited for it.
+- `check --loops` says "vectorized" without saying how much of the loop is. It says so of the compound sum's outer loop, whose years share a generator and draw unequal counts from it.

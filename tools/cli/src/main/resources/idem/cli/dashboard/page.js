@@ -29,7 +29,9 @@ async function refresh() {
       const details = await fetchJson(`runs/${run.identity}`);
       // The reader may have chosen another run meanwhile.
       if (turn === refreshes) {
-        showRun(run, details, cluster.at_ms);
+        // The details are newer than the status, so an ending waits until the table of runs agrees with it.
+        const isOver = run.phase !== 'running' && run.phase !== 'queued';
+        showRun(run, isOver ? details : {...details, ending: null}, cluster.at_ms);
         followLog(run);
       }
     } else {
