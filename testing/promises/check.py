@@ -1,11 +1,12 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
-import check_keeping, check_queue
+import check_keeping, check_queue, renting
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
 INPUTS_GONE = "warning: the hashes of the run's input were not found, so the manifest lacks them"
 HARM_TO_CHECKPOINTS = "lost_checkpoints|lost_state|.*_disk|power_cut|damaged_file|lost_machine|restore|lost_majority|drain|remove"
+HARM_TO_CHECKPOINTS += "|lost_workers|lost_zone|preemption"
 
 
 def accepted_as(submission):
@@ -82,7 +83,7 @@ def check(events):
         if not holds:
             broken.append((promise, why))
 
-    for holds, promise, why in (*check_keeping.judge(events), *check_queue.judge(events)):
+    for holds, promise, why in (*check_keeping.judge(events), *check_queue.judge(events), *renting.judge(events)):
         need(holds, promise, why)
     # Those two have judged the commands that must fail, and the runs of an earlier build.
     imported = {e["json"]["identity"] for e in events if e.get("earlier")}
@@ -92,6 +93,8 @@ def check(events):
     job_of = lambda name: name.split("~")[0]
     halts = lambda name: name and references.get(job_of(name), {}).get("rc") == 1
     doom = lambda name: name and re.fullmatch("Serving-(memory|stack|endless)", job_of(name))
+    # Each frame of the endless recursion starts a task. Compiled frames are so small that those can fill this heap first.
+    recursion_fills_heap = any(e.get("jit") and e.get("heap") == "500m" for e in of("options"))
     # From the loss of the control group until the recovery that has every disk, answers may lack what was saved.
     forgetful = lambda e: any(a["t0"] < e["t1"] and e["t0"] < a["t1"] for a in of("amnesia"))
     every = [sight for event in events for sight in sights(event) if sight.identity not in imported]
@@ -146,7 +149,8 @@ def check(events):
                 gone = any(e["kind"] == "lost_state" and min(x.event["t0"] for x in seen) < e["t0"] < s.event["t1"] for e in of("fault"))
                 need(s.phase != "failed" or (gone and re.search(STATE_GONE, error)), "P5", f"{run} ({name}) failed: {error}")
             elif doom(name) and s.error and not renewed(s):
-                need(s.phase != "failed" or doom(name)[1] in s.error, "D24", f"{run} ({name}) failed otherwise: {error}")
+                causes = [doom(name)[1], *["memory"] * recursion_fills_heap]
+                need(s.phase != "failed" or any(cause in s.error for cause in causes), "D24", f"{run} ({name}) failed otherwise: {error}")
             elif not doom(name) and not renewed(s):
                 promise = "P3" if "OUT OF TURN" in error else "D24" if re.search("out of (memory|stack)", error) else "U1"
                 need(s.phase != "failed", promise, f"{run} ({name}) failed: {error}")

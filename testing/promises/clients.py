@@ -42,7 +42,13 @@ def draw_examples(rng, scale):
             "braid": dict(seed=seed())}
 
 
-WORKLOADS = {"usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples}
+def draw_streams(rng, scale):
+    """Input and results in chunks, beside some of the usual jobs."""
+    usual = draw_jobs(rng, scale)
+    return {"Streaming-a": dict(ranges=5, work=int(2000000 * scale)), **{job: usual[job] for job in (ONCE, "Counting-a", "catloss")}}
+
+
+WORKLOADS = {"streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 PUBLISHING = """package probe;
@@ -74,10 +80,21 @@ class Clients:
                 self.jobs[job] = ["--input", folder]
             else:
                 self.jobs[job] = [f"--set={key}={value}" for key, value in settings.items()]
+        if "Streaming-a" in self.jobs:
+            self.prepare_streams()
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             for answer in pool.map(lambda job: lab.ask("reference", *self.program(job), out=True, job=job), self.jobs):
                 if answer["rc"] != 3 if answer["job"] == "Racing" else "receipt" not in answer["json"]:
                     raise RuntimeError(f"the reference gave no answer for {answer['job']}: {answer['err']}")
+
+    def prepare_streams(self):
+        """Gives `Streaming-a` a file of four chunks, and adds a job whose input is the reference's results of that one."""
+        os.makedirs(folder := self.lab.fresh("input"))
+        with open(f"{folder}/noise.bin", "wb") as file:
+            file.write(random.Random(self.seed).randbytes(30_000_001))
+        self.jobs["Streaming-a"].append(f"--input={folder}")
+        sh(self.lab.idem, "reference", *self.program("Streaming-a"), "--out", results := self.lab.fresh("input"))
+        self.jobs["Streaming-next"] = ["--set=ranges=1", "--set=work=500000", f"--input={results}"]
 
     def build(self, jar, *sources):
         classes, api = self.lab.fresh("classes"), glob.glob(f"{self.lab.app}/cli/target/lib/idem-api-*.jar")[0]

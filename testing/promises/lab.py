@@ -56,8 +56,9 @@ def hash_of(path):
 
 
 def hashes(folder):
-    names = os.listdir(folder) if os.path.isdir(folder) else []
-    return {name: hash_of(f"{folder}/{name}") for name in names if not name.startswith(".")}
+    """Leaves out names that begin with a dot, as drafts do."""
+    names = glob.glob("**", root_dir=folder, recursive=True)
+    return {name: hash_of(f"{folder}/{name}") for name in names if not os.path.isdir(f"{folder}/{name}")}
 
 
 def manifest_inputs(path):
@@ -74,7 +75,8 @@ def manifest_digest(path):
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
-                 own_folders=False):
+                 own_folders=False, node_options=lambda node: []):
+        self.node_options = node_options
         self.unlike, self.hosts, self.own_folders = unlike, hosts, own_folders
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
@@ -251,7 +253,7 @@ class Lab:
         self.nodes[node] = subprocess.Popen(
             [*self.inside(node), *self.with_memory(node), *limit, idem or self.idem, "node", "--cluster", folder,
              "--address", self.address(node), "--data", self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up),
-             *machine, *["--found"] * found],
+             *machine, *self.node_options(node), *["--found"] * found],
             stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
             env={**os.environ, "IDEM_JAVA_OPTS": jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
                  "MACHINE_STATE": f"{self.dir}/machine{node}"})
@@ -284,6 +286,7 @@ class Lab:
         return [self.node_at(n["address"]) for n in self.status()["json"]["nodes"] if n["standing"] == "live" and n["role"] != "worker"]
 
     def await_copies(self, nodes, results, limit):
+        nodes = [node for node in nodes if "worker" not in self.node_options(node)]
         wanted, deadline = COPIES_KEPT[min(6, len(set(map(self.machine_of, nodes))))], self.now() + limit
         while True:
             voters = self.voters()
@@ -316,12 +319,12 @@ class Lab:
 
     # The clients.
 
-    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, into=None, **fields):
+    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, into=None, until=None, **fields):
         """Runs one `idem` command on the machine of node `at`, and records it. Each client has its own cluster folder.
 
         It is killed after `limit` seconds, and `nap` pauses it: after so many seconds, for so many. With `verify`, the words
         that name the program, what it fetched is verified, and then again with one result altered. `into` names a folder for
-        `out` that is kept for later commands.
+        `out` that is kept for later commands. It is also killed as soon as `until` returns true.
         """
         folder, output = self.folder_of(client), into or self.fresh("out")
         words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
@@ -334,6 +337,10 @@ class Lab:
         for seconds, number in zip(nap or (), (signal.SIGSTOP, signal.SIGCONT)):
             time.sleep(seconds)
             process.send_signal(number)
+        while until and process.poll() is None and self.now() < t0 + limit and not until():
+            time.sleep(0.005)
+        if until and process.poll() is None:
+            limit = 0
         try:
             (text, err), rc = process.communicate(timeout=limit), process.returncode
         except subprocess.TimeoutExpired:
