@@ -155,6 +155,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-reviews-scripts](the-reviews-scripts.md): what the scripts of the 124 bugs say after the last fixes.
 - [promises-at-e9113150](promises-at-e9113150.md): the same after the last fixes.
 - [promises-at-6548448e](promises-at-6548448e.md): the same after the voters' copies, the queue and format 4, and how the checker had gone soft.
+- [promises-at-a83363f7](promises-at-a83363f7.md): the same after chunks, workers and zones, and a stack trace from a client that gives up.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 - [renames](renames.md): the classes that took the field's words, with their old names.
