@@ -23,6 +23,15 @@ So the steps that we can name end a little short of two targets. `night` reaches
 | 5a, 5b, 5c | [Built](what-a-hop-waits-for.md). | Why the plain loop waits longer for tasks than `Lanes` does. Time `FanIn` on 600 machines, and remove it if it gains nothing. |
 | 2a, 1b, 1c, 5d | Not built. No stage has a benchmark of its own. | |
 
+Against the release, the gain is hardly more than the noise. `bench/run flood --nodes 8 --heap 2g --seed 1` ran in turn on a quiet machine of 32 cores without AVX-512, and each finished run had the right bytes:
+
+| build | seconds | core-seconds |
+| --- | --- | --- |
+| `b6d3a6d5` | stopped by a limit of 65 s on the whole command, 35.8, 30.1 | 828, 706 |
+| `b95b604c` | 30.6, 28.2, 28.5 | 714, 675, 684 |
+
+In three pairs of `rally` on four nodes, a node used 5.9, 7.8 and 6.3 core-seconds and about 680 MiB, against the release's 5.2, 5.8 and 5.7 and about 490.
+
 Rule 3 below was not kept step by step: fresh schedules and real faults ran only on some steps, and on the whole.
 
 ## How a step lands
