@@ -5,3 +5,4 @@ the tree that hands out each index, and the slowest of 600.
 
 ## First series
 **Question.** At `b606e34e`, which of those is now the largest part of the path, without faults and under the standard ones?
+Only 500 machines could be had, so the whole of `night` ran on 499 and a client.
