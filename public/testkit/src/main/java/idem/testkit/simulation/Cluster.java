@@ -27,6 +27,11 @@ final class Cluster {
     /** The results that a test wants the leader to find too few copies of. */
     Predicate<SavedResult> lacksCopies = _ -> false;
 
+    /** The nodes whose disks a test wants to refuse spills, and to fail at reading them. */
+    Predicate<Node> unwritableSpills = _ -> false;
+
+    Predicate<Node> unreadableSpills = _ -> false;
+
     final Storage storage;
     final ControlLog log;
     final List<Machine> machines = new ArrayList<>();

@@ -51,7 +51,8 @@ public record Conditions(
                 dice.between(1, 24),
                 dice.scale(500 * MS, 8 * SECOND));
         Conditions eager = dice.oneIn(3) ? drawn.withEagerInterims() : drawn;
-        return eager.with(eager.settings.tuning().withBriefTurnNs(eager.workerDelayNs));
+        Conditions brief = eager.with(eager.settings.tuning().withBriefTurnNs(eager.workerDelayNs));
+        return dice.oneIn(3) ? brief : brief.with(brief.settings.withSpillBytes(backlogBytes * dice.scale(1, 100)));
     }
 
     Conditions withEagerInterims() {
@@ -59,10 +60,14 @@ public record Conditions(
     }
 
     public Conditions with(Tuning tuning) {
+        return with(new HostSettings(settings.cores(), settings.backlogBytes(), tuning).withSpillBytes(settings.spillBytes()));
+    }
+
+    private Conditions with(HostSettings others) {
         return new Conditions(
                 machines,
                 shards,
-                new HostSettings(settings.cores(), settings.backlogBytes(), tuning),
+                others,
                 clockStepNs,
                 workerDelayNs,
                 latencyNs,

@@ -26,6 +26,7 @@ final class Node implements Network, Threads {
     final int cores;
     RunHost host;
     final NodeBlobs blobs;
+    final NodeSpills spills;
     boolean draining;
 
     /** Checkpoints are not counted, whether they come from a disk or from a shard. */
@@ -60,6 +61,7 @@ final class Node implements Network, Threads {
         cores = dice.between(1, 3);
         originNs = dice.anyLong();
         blobs = new NodeBlobs(this, cluster);
+        spills = new NodeSpills(this, cluster);
         host = newHost();
         post(dice.upTo(TICK_NS), this::tick);
     }
@@ -78,12 +80,22 @@ final class Node implements Network, Threads {
                         cores,
                         settings.heapBytes(),
                         settings.backlogBytes(),
+                        settings.spillBytes(),
                         settings.tuning().withAuditOfIdleObjects()),
                 _ -> cluster.layout.loadedOn(number));
         if (settings.heapBytes() != HostSettings.ENDLESS_HEAP) {
             fresh.useRoom(() -> Footprint.bytesOn(this) > settings.heapBytes() / 4 * 3);
         }
+        if (settings.spillBytes() > 0) {
+            fresh.spillTo(spills);
+            fresh.whenRestartIsNeeded(_ -> post(TICK_NS, this::restart));
+        }
         return fresh;
+    }
+
+    private void restart() {
+        cluster.crash(machine);
+        cluster.boot(machine);
     }
 
     /** Does something in this process later: not while it is paused, and never once it is dead. */

@@ -146,6 +146,7 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
+            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -311,6 +312,12 @@ public final class Coordinator {
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
         proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
+    }
+
+    private void abandon(ExecutionState course, int checkpointEpoch) {
+        if (course.checkpointEpoch() == checkpointEpoch) {
+            proposer.decide(new RunCommand.Reassign(course.epoch(), List.of()));
+        }
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {

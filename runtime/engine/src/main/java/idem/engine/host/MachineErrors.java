@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.links.LogLostException;
 import idem.engine.futures.ValueDivergence;
 import idem.engine.plan.GraphRules;
 import idem.verifier.input.UnreadableInputError;
@@ -67,6 +68,7 @@ final class MachineErrors {
         }
         if (thrown instanceof GraphRules.Breach
                 || thrown instanceof UnreadableInputError
+                || thrown instanceof LogLostException
                 || thrown instanceof ValueTooLargeError) {
             return String.valueOf(thrown.getMessage());
         }

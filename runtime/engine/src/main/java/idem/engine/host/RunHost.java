@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.ports.SpillDisk;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -72,6 +73,9 @@ public final class RunHost implements AutoCloseable {
     private @Nullable OutOfMemoryError cutShort;
 
     private volatile @Nullable Consumer<String> restart;
+
+    /** The latest epoch of which a shard here will store no checkpoint, or -1. */
+    private int declinedEpoch = -1;
 
     public RunHost(
             int node,
@@ -159,6 +163,11 @@ public final class RunHost implements AutoCloseable {
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
     public void join(UncommittedBudget others) {
         backlog.join(others);
+    }
+
+    /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
+    public void spillTo(SpillDisk disk) {
+        backlog.spillTo(disk);
     }
 
     public BlobRef plan() {
@@ -293,6 +302,8 @@ public final class RunHost implements AutoCloseable {
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else if (action != null && cause instanceof LogLostException) {
+            action.accept(why);
         } else {
             fail(why, false);
         }
@@ -399,6 +410,9 @@ public final class RunHost implements AutoCloseable {
     private void report() {
         reporter.report(runners.all(), borrower.owedNs(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
+        if (declinedEpoch == ownership.standing().checkpointEpoch()) {
+            network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
+        }
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
@@ -436,7 +450,8 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return backlog.isHalfFull() && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
+        return (backlog.isHalfFull() || backlog.areLogsLong(() -> runners.replayBytes(ownership.nodeCount() - 1)))
+                && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {
@@ -454,6 +469,16 @@ public final class RunHost implements AutoCloseable {
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
                 if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
+                    report();
+                }
+            }
+        }
+
+        @Override
+        public void declined(int epoch) {
+            synchronized (RunHost.this) {
+                if (!lifecycle.isClosed() && epoch > declinedEpoch) {
+                    declinedEpoch = epoch;
                     report();
                 }
             }

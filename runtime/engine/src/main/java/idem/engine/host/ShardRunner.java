@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.shard.Inflow;
 import idem.engine.futures.ValueBatch;
 import idem.engine.insight.CoreActivity;
 import idem.engine.insight.UnresponsiveShard;
@@ -76,6 +77,8 @@ final class ShardRunner implements Driver, Contention.Contender {
         void quiet();
 
         void checkpointed(int epoch, Report.Checkpoint checkpoint);
+
+        void declined(int epoch);
 
         void offered(long bytes, long snapshotNs);
 
@@ -176,6 +179,13 @@ final class ShardRunner implements Driver, Contention.Contender {
         return running == null ? 0 : running.stateBytes();
     }
 
+    /** As {@link Shard#inflow}, or null if the shard is not running. */
+    @Nullable
+    Inflow inflow() {
+        Shard running = shard;
+        return running == null ? null : running.inflow();
+    }
+
     boolean hasMail() {
         return !events.isEmpty();
     }
@@ -261,6 +271,11 @@ final class ShardRunner implements Driver, Contention.Contender {
     @Override
     public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
         overseer.checkpointed(epoch, checkpoint);
+    }
+
+    @Override
+    public void declined(int epoch) {
+        overseer.declined(epoch);
     }
 
     @Override

@@ -1,9 +1,10 @@
 package idem.engine.host;
 
+import idem.engine.ports.SpillDisk;
 import idem.engine.shard.Shard;
 
 /**
- * Counts a shard's part of the node's {@link UncommittedBytes}, and pauses its objects while the node lacks room or the shard has too
+ * Counts a shard's part of the node's {@link UncommittedBytes}, has it spill its logs when they pile up, and pauses its objects while the node lacks room or the shard has too
  * many tasks or unstored chunks. The worker that has the shard calls it, but any thread may ask what the shard waits for.
  */
 final class Throttle {
@@ -41,9 +42,13 @@ final class Throttle {
 
     /** Decides whether the objects may run in this turn, and claims room for an image if a checkpoint is due. */
     void review(Shard running) {
+        SpillDisk disk = backlog.diskIfNeeded();
+        if (disk != null && !running.isCheckpointDue()) {
+            running.spill(disk);
+        }
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
+        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && (disk != null || backlog.isHalfFull()));
         running.setLacksRoom(lacksRoom);
         awaitsOwnWork = running.isCrowded();
         paused = lacksRoom || awaitsOwnWork;

@@ -1,5 +1,7 @@
 package idem.engine.host;
 
+import org.jspecify.annotations.Nullable;
+import idem.engine.ports.SpillDisk;
 import idem.engine.links.Pages;
 import idem.engine.protocol.Direction;
 import java.util.LinkedHashSet;
@@ -11,6 +13,8 @@ import java.util.function.LongSupplier;
  * The memory that a run holds on one node until an epoch commits. Queues and unstored images come out of the same limit,
  * but never take all of it: only running the objects empties a queue. So does whatever the node's other
  * runs hold, and each run is left a little, since another may wait for its commit for long. It is thread-safe.
+ *
+ * <p>Logs go to the disk well before the limit is near, so objects wait for a commit only if that is full, failing or too slow.
  */
 final class UncommittedBytes {
     /** This part of the limit is always left for what a commit frees. */
@@ -18,6 +22,9 @@ final class UncommittedBytes {
 
     /** Images may take as much as this part on top of it, or else be one at a time. */
     private static final int IMAGES_DIVISOR = 4;
+
+    /** Logs are spilled beyond this part of the limit. */
+    private static final int SPILL_DIVISOR = 8;
 
     /** What queues and images have lately taken fades by this part at each commit. */
     private static final int FADING_DIVISOR = 8;
@@ -44,6 +51,7 @@ final class UncommittedBytes {
     private final SequencedSet<Share> waiting = new LinkedHashSet<>();
 
     private volatile UncommittedBudget node = new UncommittedBudget();
+    private volatile @Nullable SpillDisk disk;
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
     private int committed;
@@ -129,6 +137,30 @@ final class UncommittedBytes {
     void join(UncommittedBudget others) {
         node = others;
         others.add(this);
+    }
+
+    void spillTo(SpillDisk spillDisk) {
+        disk = spillDisk;
+    }
+
+    /** Returns where shards should spill their logs now, or null if they need not or can't. */
+    @Nullable
+    SpillDisk diskIfNeeded() {
+        SpillDisk own = disk;
+        boolean needed = own != null
+                && heldBytes() > limitBytes / SPILL_DIVISOR / node.count()
+                && own.hasRoom();
+        return needed ? own : null;
+    }
+
+    /**
+     * Says whether an epoch should commit soon for the sake of logs that are not in the heap.
+     *
+     * @param replayBytes the most that any one node would have to take in, if this node's shards went elsewhere
+     */
+    boolean areLogsLong(LongSupplier replayBytes) {
+        SpillDisk own = disk;
+        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
     }
 
     void leave() {

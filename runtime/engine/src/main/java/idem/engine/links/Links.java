@@ -1,5 +1,7 @@
 package idem.engine.links;
 
+import java.util.concurrent.Executor;
+import idem.engine.ports.SpillDisk;
 import idem.engine.futures.FutureName;
 import idem.engine.placement.Traffic;
 import idem.engine.run.Owner;
@@ -50,6 +52,7 @@ public final class Links {
     private long logBytes;
     private long backlogBytes;
     private long remoteBatches;
+    private long bytesSinceSpill;
 
     /** The batches with requests that have left the node in this turn, and in the last turn that sent any. */
     private int batchesInTurn;
@@ -150,7 +153,9 @@ public final class Links {
         }
         OutLink link = to(receiver);
         backlogBytes -= link.backlogBytes();
-        logBytes += link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
+        int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
+        logBytes += bytes;
+        bytesSinceSpill += bytes;
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -278,6 +283,11 @@ public final class Links {
         return outgoing.values().stream().anyMatch(link -> link.logBytes() > 0 && link.wasReplacedAfter(epoch));
     }
 
+    /** Counts the bytes that {@link #seal} would bring back from the disk into the heap. */
+    public long spilledBytesToSeal() {
+        return outgoing.values().stream().mapToLong(link -> link.spilledBytesToSeal(checkpointed)).sum();
+    }
+
     public List<InFlight> seal() {
         return gather(link -> link.seal(checkpointed));
     }
@@ -311,8 +321,34 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
-        backlogBytes =
-                outgoing.values().stream().mapToLong(OutLink::backlogBytes).sum();
+        weigh();
+    }
+
+    /**
+     * Moves the full pages that have been sent to the disk, if the logs have grown by {@code leastBytes} since it last did.
+     * They leave the heap in a later task of the {@code shardThread}. If the disk refuses them, they stay until a commit.
+     */
+    public void spill(SpillDisk disk, long leastBytes, Executor shardThread) {
+        if (bytesSinceSpill < leastBytes) {
+            return;
+        }
+        bytesSinceSpill = 0;
+        List<Log.Extent> extents = new ArrayList<>();
+        outgoing.values().forEach(link -> link.takeCold(extents));
+        if (!extents.isEmpty()) {
+            var _ = Spill.write(disk, extents).thenRun(() -> shardThread.execute(() -> {
+                extents.forEach(Log.Extent::evict);
+                weigh();
+            }));
+        }
+    }
+
+    /** Deletes what was spilled. Nothing may be sent afterwards. */
+    public void close() {
+        // The heap may be too full to link a lambda.
+        for (OutLink link : outgoing.values()) {
+ link.close();
+ }
     }
 
     /** Counts the pages of the logs that commits will free, once objects stop running. */
@@ -322,6 +358,14 @@ public final class Links {
 
     public long logBytes() {
         return logBytes;
+    }
+
+    private void weigh() {
+        backlogBytes = 0;
+        for (OutLink link : outgoing.values()) {
+            link.weigh();
+            backlogBytes += link.backlogBytes();
+        }
     }
 
     private void updateTimer(int peer) {

@@ -207,7 +207,23 @@ final class OutLink {
     /** Returns the batches that the sender's checkpoint must hold, because the receiver's may not. */
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
-        return read(uncovered(epoch, Math.max(endAtCheckpoint, logStart)));
+        return read(inFlight(epoch));
+    }
+
+    /** Counts the bytes that {@link #seal} would have to read from the disk. */
+    long spilledBytesToSeal(int epoch) {
+        return bytes.spilledBytes() == 0
+                ? 0
+                : inFlight(epoch).stream().filter(Logged::isSpilled).mapToLong(Logged::length).sum();
+    }
+
+    /** Adds the full pages that only a replay would read, unless they have been added before. */
+    void takeCold(List<Log.Extent> extents) {
+        bytes.takeCold(sent < end() ? at(sent) : null, extents);
+    }
+
+    void close() {
+        bytes.close();
     }
 
     List<Batch> log() {
@@ -221,12 +237,16 @@ final class OutLink {
             covered.clear();
             logStart = coveredAtSeal;
             bytes.trim(log.isEmpty() ? null : log.getFirst());
-            weigh();
         }
     }
 
-    private void weigh() {
-        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes, bytes.pageBytes()) : 0;
+    /** Brings {@link #backlogBytes} up to date. A spilled batch still counts with its header, which stands for its record here. */
+    void weigh() {
+        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes - bytes.spilledBytes(), bytes.pageBytes()) : 0;
+    }
+
+    private List<Logged> inFlight(int epoch) {
+        return uncovered(epoch, Math.max(endAtCheckpoint, logStart));
     }
 
     /** Lists the batches not known to be covered by the receiver's checkpoint of {@code epoch}, up to {@code limit}. */

@@ -97,6 +97,9 @@ public sealed interface Report {
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
 
+    /** A shard will store no checkpoint of {@code epoch}, since too much of its logs is in flight. It can store a later one. */
+    record CheckpointDeclined(int epoch) implements Report {}
+
     /** Every disk that held part of the shard's checkpoint has said that it lacks it, or has been retired. */
     record CheckpointLost(int shard, int incarnation) implements Report {}
 

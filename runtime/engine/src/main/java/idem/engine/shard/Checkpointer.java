@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 final class Checkpointer {
     final Checkpoints checkpoints;
     final PreCopier interims;
+    final Inflow inflow = new Inflow();
 
     private final ShardParts parts;
     private final Slices slices;
@@ -83,6 +84,7 @@ final class Checkpointer {
         if (checkpoints.close(committed)) {
             shardImage.commit(committed, partial);
             parts.meter.commit();
+            inflow.commit();
             interims.committed(slices.enteredNs());
         }
     }
@@ -125,6 +127,7 @@ final class Checkpointer {
         parts.links.flush();
         parts.sweeper.checkpoint(parts.population::isAlive);
         parts.population.checkpoint();
+        inflow.checkpoint();
 
         var census = new TerminationCounts(
                 slices.activity(),

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When other shards are lost, it is carried into the next epoch. Those stay at older checkpoints, and pin nothing. So this one
  * must hold all that it has sent them since, and every value that they may ask for. If it is sealed already, further layers add that.
+ *
+ * <p>Logs on the disk may be far larger than the heap, so a checkpoint that would have to hold much of them is declined. That
+ * happens only when a receiver has gone back, and it has taken them in by the time that its sender has sealed again.
  */
 final class Checkpoints {
     /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
@@ -169,6 +172,9 @@ final class Checkpoints {
         var sealed =
                 new Stored(Math.max(epoch, carriedInto), none, image.chain(), taken.deferred(), census, taken.usage());
         unsealed = null;
+        if (declineIfTooLarge()) {
+            return;
+        }
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
         List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
         unstoredBytes = 0;
@@ -201,9 +207,13 @@ final class Checkpoints {
 
     /** A restore sends only the batches of the last layer, so a new one takes the place of those that were sealed. */
     private void reseal(Stored last) {
+        boolean lostReceiver = links.hasLostReceiverSince(last.epoch());
+        if (lostReceiver && declineIfTooLarge()) {
+            return;
+        }
         List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last, _ -> true));
         Stored kept = last;
-        if (links.hasLostReceiverSince(last.epoch())) {
+        if (lostReceiver) {
             byte[] layer = LayerBlob.ofBatches(links.seal());
             kept = endsInReseal ? last.withoutLastLayer() : last;
             endsInReseal = true;
@@ -211,6 +221,16 @@ final class Checkpoints {
             puts.add(world.bundler().storeLate(openEpoch, layer));
         }
         store(kept.fitFor(carriedInto), puts, false);
+    }
+
+    private boolean declineIfTooLarge() {
+        if (links.spilledBytesToSeal() <= world.tuning().queueBytes()) {
+            return false;
+        }
+        stored = null;
+        unstoredBytes = 0;
+        driver.declined(openEpoch);
+        return true;
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {

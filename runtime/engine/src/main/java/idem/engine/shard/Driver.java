@@ -22,6 +22,9 @@ public interface Driver {
     /** The shard's checkpoint of {@code epoch} is stored. */
     void checkpointed(int epoch, Report.Checkpoint checkpoint);
 
+    /** The shard will store no checkpoint of {@code epoch}, which must be abandoned. It can store a later one. */
+    void declined(int epoch);
+
     /** The shard has sent its successor an interim checkpoint. */
     void offered(long bytes, long snapshotNs);
 

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.ports.SpillDisk;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
@@ -89,6 +90,7 @@ public final class Shard {
         }
         SharedBytes body = rest != null ? rest : SharedBytes.of(packet, Header.BATCH_BYTES);
         if (parts.links.receive(packet, body.length())) {
+            checkpointer.inflow.count(body.length(), fromNode != parts.links.nodeOf(parts.index));
             parts.tracer.expect(transit);
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
@@ -279,7 +281,7 @@ public final class Shard {
     /** Gives up whatever is being stored. */
     public void dismiss() {
         parts.results.cancel();
-
+        parts.links.close();
         var _ = checkpointer.checkpoints.close(-1);
     }
 
@@ -348,6 +350,16 @@ public final class Shard {
                 + parts.futures.sightings().backlogBytes()
                 + parts.population.backlogBytes()
                 + parts.results.backlogBytes();
+    }
+
+    /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file. */
+    public void spill(SpillDisk disk) {
+        parts.links.spill(disk, tuning().leastSpillBytes(), parts.driver::post);
+    }
+
+    /** Says how much its senders would send it again if it were lost or moved. Any thread may read it. */
+    public Inflow inflow() {
+        return checkpointer.inflow;
     }
 
     /** Guesses the memory of its state, from its latest image. Any thread may call it. */

@@ -54,6 +54,11 @@ public record Tuning(
         return Math.clamp(queueBytes, 1, ChunkedBlob.CHUNK_BYTES);
     }
 
+    /** Returns by how much a shard's logs must grow before it spills them again. */
+    public long leastSpillBytes() {
+        return queueBytes / 4;
+    }
+
     /** Returns how long one shard may keep others waiting that share its worker. */
     public long longTurnNs() {
         return 4 * briefTurnNs;

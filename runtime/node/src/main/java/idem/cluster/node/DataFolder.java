@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import java.util.concurrent.Executor;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
  * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
+ * spill/     see {@link SpillFolder}
  * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
  */
@@ -149,6 +151,10 @@ final class DataFolder implements AutoCloseable {
     ChunkCache openInputCache(long heapBytes) {
         return new ChunkCache(
                 root.resolve("input-cache"), new DurableFiles(blobs()), root.toFile()::getUsableSpace, heapBytes);
+    }
+
+    SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
+        return new SpillFolder(root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, writer, nanoClock);
     }
 
     ResultIndex openIndex() throws IOException {

@@ -1,5 +1,9 @@
 package idem.cluster.node;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
@@ -59,6 +63,10 @@ public final class Node implements AutoCloseable {
     private final Transport transport;
     private final Workers workers;
     private final UncommittedBudget backlogs = new UncommittedBudget();
+    private final HostSettings limits;
+    private final ExecutorService spillWriter = new ThreadPoolExecutor(
+            0, 1, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("spill").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final SpillFolder spills;
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
@@ -68,7 +76,7 @@ public final class Node implements AutoCloseable {
 
     private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
-    private volatile @Nullable String disabledClass;
+    private volatile @Nullable String reasonToRestart;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -131,6 +139,8 @@ public final class Node implements AutoCloseable {
         this.data = data;
         this.transport = transport;
         workers = new Workers(settings.cores(), System::nanoTime);
+        limits = HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
+        spills = data.openSpills(limits.spillBytes(), spillWriter, System::nanoTime);
         var who = new NodeIdentity(
                 transport.self().life(),
                 data.identity().folder(),
@@ -230,14 +240,13 @@ public final class Node implements AutoCloseable {
         member.close();
 
         workers.close();
+        spillWriter.shutdown();
         input.close();
         data.close();
     }
 
     private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs) {
         RunWorkers share = workers.share();
-        HostSettings limits =
-                HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         Consumer<LogMessage> log = logs.sinkOf(run);
         NodeInput.Session files = input.open(blobs);
         RunHost host = new RunHost(
@@ -250,8 +259,10 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 limits,
                 code -> programs.load(code, log, files::readerOf));
+        SpillFolder.Session spilled = spills.open();
         if (settings.ownsProcess()) {
-            host.whenRestartIsNeeded(why -> disabledClass = why);
+            host.whenRestartIsNeeded(why -> reasonToRestart = why);
+            host.spillTo(spilled);
         }
         host.join(backlogs);
         host.useRoom(workers.roomOf(share));
@@ -262,6 +273,7 @@ public final class Node implements AutoCloseable {
                 new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> {
             files.close();
+            spilled.close();
             workers.forget(run, share);
         });
     }
@@ -294,12 +306,19 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
+        counters.put("spilled_bytes", spills.everWrittenBytes());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(disabledClass));
+        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(reasonToRestart)).or(this::spillsInTheWay);
+    }
+
+    /** Only a commit frees spilled logs, and that may be waiting for their room. */
+    private Optional<String> spillsInTheWay() {
+        return Optional.of("its disk is full, and holds messages that only a checkpoint would free")
+                .filter(_ -> spills.isStale() && member.hasUnwritableDisk());
     }
 
     private final class RealMachine implements Machine, LinkListener {
