@@ -1,9 +1,7 @@
 package idem.engine.coordinator;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Decides when a busy run takes its next checkpoints. Checkpoints hold the run up, but without
@@ -18,8 +16,7 @@ import java.util.Set;
  * </pre>
  *
  * So hosts keep saying how long a replay would take, and the call comes early enough for its commit to bound that. Only
- * checkpoints that are too dear for it come later. They are dearer, and a replay is cheaper, while most nodes have tasks
- * to get on with.
+ * checkpoints that are too dear for it come later. They then take a tenth of the run, or more of it once losses make that pay.
  */
 final class CheckpointScheduler {
     /** With about a second to find a loss and restore a shard, this keeps a recovery under three. */
@@ -36,8 +33,13 @@ final class CheckpointScheduler {
     private static final long FEWEST_RESTS_PER_CHECKPOINT = 3;
     private static final long MOST_RESTS_PER_CHECKPOINT = 20;
 
-    /** With much to replay, a rest may shrink to this. */
+    /** With much to replay, a rest may shrink to the first of these, and with frequent losses to the second. */
+    private static final long CALM_RESTS_PER_STALL = 9;
+
     private static final long LEAST_RESTS_PER_STALL = 3;
+
+    /** What is expected until a loss has been seen. */
+    private static final double FIRST_LOSS_GAP_NS = 3600e9;
 
     /** Each round of a run with hubs waits for every node, and so for the slowest of their checkpoints, which no host can see. */
     private static final long LEAST_REST_WITH_HUBS_NS = 6_000_000_000L;
@@ -45,7 +47,6 @@ final class CheckpointScheduler {
     private static final long MOST_REPLAY_WITH_HUBS_NS = 3 * MOST_REPLAY_NS;
 
     private final long beganNs;
-    private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
 
     private boolean hasHubs;
@@ -53,19 +54,23 @@ final class CheckpointScheduler {
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
+    private long stallNs;
     private long earliestNs;
-    private long earliestWhileAheadNs;
     private long latestNs;
     private boolean putOff;
+
+    /** The mean time between losses, in which the latest count most. */
+    private double lossGapNs = FIRST_LOSS_GAP_NS;
+
+    private long lostNs;
 
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
         earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
         calledNs = nowNs;
         committedCallNs = nowNs;
-
+        lostNs = nowNs - RECOVERY_NS;
         earliestNs = nowNs + USUAL_LEAST_REST_NS;
-        earliestWhileAheadNs = earliestNs;
         latestNs = earliestNs;
     }
 
@@ -91,8 +96,7 @@ final class CheckpointScheduler {
         earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
         putOff = false;
         replayDueNsByNode.clear();
-        nodesAhead.clear();
-        long stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * (double) tookNs));
+        stallNs = Math.max(longestSnapshotNs, (long) (busiestNode * (double) tookNs));
         // Shards that wait for each other wait again in a replay, which hosts can't see. But they leave cores idle.
         long thriftyRestNs = Math.clamp(
                 RESTS_PER_STALL * stallNs, FEWEST_RESTS_PER_CHECKPOINT * tookNs, MOST_RESTS_PER_CHECKPOINT * tookNs);
@@ -100,7 +104,6 @@ final class CheckpointScheduler {
         long longestRestNs = Math.max(USUAL_LEAST_REST_NS, Math.min(thriftyRestNs, calledNs - beganNs));
         long leastRestNs = Math.min(LEAST_RESTS_PER_STALL * stallNs, Math.max(USUAL_LEAST_REST_NS, tookNs));
         earliestNs = nowNs + Math.min(leastRestNs, longestRestNs);
-        earliestWhileAheadNs = nowNs + Math.min(LEAST_RESTS_PER_STALL * stallNs, longestRestNs);
         latestNs = nowNs + longestRestNs;
     }
 
@@ -112,16 +115,15 @@ final class CheckpointScheduler {
         replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
     }
 
-    /** Hears that {@code node} has tasks which nobody awaits yet. */
-    void heardAhead(int node) {
-        nodesAhead.add(node);
-    }
-
     /**
      * Hears that shards were lost. A checkpoint would hold up their replay, and store all that was sent to them again.
      * But it is put off only once, or a series of faults could undo all progress.
      */
     void lost(long nowNs) {
+        if (nowNs - lostNs >= RECOVERY_NS) {
+            lossGapNs = 2 / (1 / lossGapNs + 1 / (double) (nowNs - lostNs));
+            lostNs = nowNs;
+        }
         if (!putOff) {
             putOff = true;
             earliestNs = nowNs + RECOVERY_NS;
@@ -129,10 +131,15 @@ final class CheckpointScheduler {
     }
 
     boolean isDue(long nowNs) {
-        boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
                 && (!hasHubs || nowNs - earliestWithHubsNs >= 0)
-                && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
+                && nowNs - committedCallNs >= leastIntervalNs(nowNs)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
+    }
+
+    /** Returns the least time from one call to the next. Young's formula gives the interval that loses least to stalls and replays together. */
+    private long leastIntervalNs(long nowNs) {
+        double gapNs = Math.max(lossGapNs, (double) (nowNs - lostNs));
+        return Math.min(tookNs + CALM_RESTS_PER_STALL * stallNs, (long) Math.sqrt(2 * gapNs * (double) stallNs));
     }
 }

@@ -5,6 +5,7 @@ import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
+import idem.engine.links.LogLostException;
 import idem.engine.links.Pages;
 import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;

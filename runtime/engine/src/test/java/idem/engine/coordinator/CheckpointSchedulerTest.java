@@ -40,7 +40,7 @@ class CheckpointSchedulerTest {
 
     @Test
     void takesCheapCheckpointsAsOftenAsABusyShardNeeds() {
-        checkpoint(500, 100, 0.17);
+        checkpoint(500, 70, 0.1);
         assertThat(500 + restMs(sinceMs -> sinceMs) + 500).isEqualTo(1_700);
     }
 
@@ -52,22 +52,37 @@ class CheckpointSchedulerTest {
     }
 
     @Test
-    void leavesAShardWithLongSnapshotsTimeToWork() {
+    void dearCheckpointsTakeATenthOfACalmRun() {
+        checkpoint(900, 400, 0.1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9 * 400);
+
+        checkpoint(4_000, 10, 1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9 * 4_000);
+    }
+
+    @Test
+    void lossesShortenTheIntervalToYoungsUntilTheyHaveLongStopped() {
+        loseEvery(32_000);
+        checkpoint(1_000, 10, 1);
+        assertThat(1_000 + restMs(sinceMs -> sinceMs)).isBetween(8_000L, 8_010L);
+
+        nowMs += 60_000;
+        checkpoint(1_000, 10, 1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9_000);
+    }
+
+    @Test
+    void leavesAShardWithLongSnapshotsTimeToWorkHoweverOftenNodesAreLost() {
+        loseEvery(3_000);
         checkpoint(900, 400, 0.1);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(1_200);
     }
 
     @Test
     void neverSpendsMoreThanHalfOfBusyNodesTimeOnCheckpoints() {
+        loseEvery(3_000);
         checkpoint(4_000, 10, 0.8);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(4_000);
-    }
-
-    @Test
-    void restsThreeTimesAsLongAsTheStallWhileNodesCouldWorkThroughAReplay() {
-        checkpoint(2_000, 10, 1);
-        scheduler.heardAhead(1);
-        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(6_000);
     }
 
     @Test
@@ -83,7 +98,7 @@ class CheckpointSchedulerTest {
     @Test
     void measuresAYoungRunAgainSoon() {
         nowMs = 2_500;
-        checkpoint(1_000, 10, 0.8);
+        checkpoint(1_000, 10, 0.2);
         assertThat(restMs(sinceMs -> sinceMs / 10)).isEqualTo(2_500);
     }
 
@@ -103,6 +118,13 @@ class CheckpointSchedulerTest {
         WorkAtRisk exposure = WorkAtRisk.NONE.plus(300).plus(500).plus(400);
         assertThat(exposure.replayNs(8)).isEqualTo(500);
         assertThat(exposure.replayNs(2)).isEqualTo(600);
+    }
+
+    private void loseEvery(long gapMs) {
+        for (int loss = 0; loss < 12; loss++) {
+            nowMs += gapMs;
+            scheduler.lost(nowMs * MS);
+        }
     }
 
     private void checkpoint(long tookMs, long snapshotMs, double busiestNode) {

@@ -201,7 +201,12 @@ final class SpillFolder {
                 done = session.files.contains(this) && tryToWrite(pieces);
             } finally {
                 pieces.forEach(SharedBytes::release);
-                var _ = done ? written.complete(null) : written.cancel(false);
+                if (done) {
+                    written.complete(null);
+                } else {
+                    written.cancel(false);
+                    delete();
+                }
             }
         }
 
