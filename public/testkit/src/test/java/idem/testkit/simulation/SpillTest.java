@@ -74,7 +74,7 @@ class SpillTest {
     }
 
     private static Script withQuota(long spillBytes) {
-        var settings = new HostSettings(1, LIMIT_BYTES, new Tuning(MS, 64, 64 << 10, false)).withSpillBytes(spillBytes);
+        var settings = new HostSettings(1, LIMIT_BYTES, new Tuning(MS / 10, 64, 64 << 10, false)).withSpillBytes(spillBytes);
         return new Script(
                 Workload.sized(Sprinkler.class),
                 new Conditions(5, SINKS + 1, settings, MS / 200, MS / 50, MS / 10, MS / 10, SECOND, 0, 0));

@@ -16,11 +16,14 @@ import java.util.Map;
  * </pre>
  *
  * So hosts keep saying how long a replay would take, and the call comes early enough for its commit to bound that. Only
- * checkpoints that are too dear for it come later. They then take a tenth of the run, or more of it once losses make that pay.
+ * checkpoints that are too dear for it come later. They take a tenth of the run at most, until losses make more of them pay.
  */
 final class CheckpointScheduler {
     /** With about a second to find a loss and restore a shard, this keeps a recovery under three. */
     private static final long MOST_REPLAY_NS = 1_700_000_000;
+
+    /** Where that is more, a replay may take as long as so many checkpoints hold the run up. */
+    private static final long REPLAY_PER_STALL = 10;
 
     /** Enough to restore a shard and replay that much. */
     private static final long RECOVERY_NS = 2_500_000_000L;
@@ -111,7 +114,8 @@ final class CheckpointScheduler {
     void heard(long nowNs, int node, long replayNs) {
         earliestWithHubsNs = replayNs > MOST_REPLAY_WITH_HUBS_NS ? nowNs : earliestWithHubsNs;
         double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
-        double leftNs = (double) (MOST_REPLAY_NS - replayNs) / growth - (double) tookNs;
+        double dearReplayNs = Math.min((double) (REPLAY_PER_STALL * stallNs), growth * (double) youngsIntervalNs(nowNs));
+        double leftNs = (Math.max(MOST_REPLAY_NS, dearReplayNs) - (double) replayNs) / growth - (double) tookNs;
         replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
     }
 
@@ -133,13 +137,12 @@ final class CheckpointScheduler {
     boolean isDue(long nowNs) {
         return nowNs - earliestNs >= 0
                 && (!hasHubs || nowNs - earliestWithHubsNs >= 0)
-                && nowNs - committedCallNs >= leastIntervalNs(nowNs)
+                && nowNs - committedCallNs >= Math.min(tookNs + CALM_RESTS_PER_STALL * stallNs, youngsIntervalNs(nowNs))
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }
 
-    /** Returns the least time from one call to the next. Young's formula gives the interval that loses least to stalls and replays together. */
-    private long leastIntervalNs(long nowNs) {
-        double gapNs = Math.max(lossGapNs, (double) (nowNs - lostNs));
-        return Math.min(tookNs + CALM_RESTS_PER_STALL * stallNs, (long) Math.sqrt(2 * gapNs * (double) stallNs));
+    /** Returns the time from one call to the next that loses least to stalls and replays together, by Young's formula. */
+    private long youngsIntervalNs(long nowNs) {
+        return (long) Math.sqrt(2 * Math.max(lossGapNs, (double) (nowNs - lostNs)) * (double) stallNs);
     }
 }

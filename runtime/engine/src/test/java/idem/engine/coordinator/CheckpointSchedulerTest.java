@@ -34,7 +34,7 @@ class CheckpointSchedulerTest {
 
     @Test
     void boundsTheReplayUpToTheNextCommit() {
-        checkpoint(300, 10, 0.8);
+        checkpoint(300, 10, 0.5);
         assertThat((300 + restMs(sinceMs -> sinceMs / 2) + 300) / 2).isEqualTo(1_700);
     }
 
@@ -46,7 +46,7 @@ class CheckpointSchedulerTest {
 
     @Test
     void followsAShardThatBecomesBusyWithinAReportAndACheckpoint() {
-        checkpoint(500, 250, 0.01);
+        checkpoint(500, 150, 0.01);
         LongUnaryOperator replayMs = sinceMs -> Math.max(0, sinceMs - 4_000);
         assertThat(replayMs.applyAsLong(500 + restMs(replayMs) + 500)).isBetween(1_700L, 1_700 + REPORT_GAP_MS + 500);
     }
@@ -58,6 +58,12 @@ class CheckpointSchedulerTest {
 
         checkpoint(4_000, 10, 1);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9 * 4_000);
+    }
+
+    @Test
+    void aReplayMayTakeTenTimesAsLongAsADearCheckpoint() {
+        checkpoint(1_000, 10, 0.8);
+        assertThat((1_000 + restMs(sinceMs -> sinceMs / 2) + 1_000) / 2).isEqualTo(8_000);
     }
 
     @Test
