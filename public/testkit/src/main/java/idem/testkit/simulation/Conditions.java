@@ -60,7 +60,8 @@ public record Conditions(
     }
 
     public Conditions with(Tuning tuning) {
-        return with(new HostSettings(settings.cores(), settings.backlogBytes(), tuning).withSpillBytes(settings.spillBytes()));
+        return with(new HostSettings(settings.cores(), settings.backlogBytes(), tuning)
+                .withSpillBytes(settings.spillBytes()));
     }
 
     private Conditions with(HostSettings others) {

@@ -86,7 +86,8 @@ final class NodeSpills implements SpillDisk {
         }
 
         private void write(List<SharedBytes> pieces) {
-            List<byte[]> copies = pieces.stream().map(piece -> piece.copyAfter(new byte[0])).toList();
+            List<byte[]> copies =
+                    pieces.stream().map(piece -> piece.copyAfter(new byte[0])).toList();
             if (cluster.unwritableSpills.test(node) || failsOneIn(20)) {
                 cluster.coverage.count("spills that could not be written");
                 written.completeExceptionally(new IOException("the disk is full"));

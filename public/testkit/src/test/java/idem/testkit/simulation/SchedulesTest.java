@@ -54,6 +54,7 @@ class SchedulesTest {
         assertThat(TOTAL.of("shards moved with an interim checkpoint")).isGreaterThan(runs / 20);
         assertThat(TOTAL.counts())
                 .containsKeys("epochs committed, widening a stall", "recoveries from a lost checkpoint", "runs failed")
-.containsKeys("spilled pages read back", "spills that could not be written", "spills that could not be read");
+                .containsKeys(
+                        "spilled pages read back", "spills that could not be written", "spills that could not be read");
     }
 }

@@ -74,7 +74,8 @@ class SpillTest {
     }
 
     private static Script withQuota(long spillBytes) {
-        var settings = new HostSettings(1, LIMIT_BYTES, new Tuning(MS / 10, 64, 64 << 10, false)).withSpillBytes(spillBytes);
+        var settings =
+                new HostSettings(1, LIMIT_BYTES, new Tuning(MS / 10, 64, 64 << 10, false)).withSpillBytes(spillBytes);
         return new Script(
                 Workload.sized(Sprinkler.class),
                 new Conditions(5, SINKS + 1, settings, MS / 200, MS / 50, MS / 10, MS / 10, SECOND, 0, 0));
@@ -82,7 +83,8 @@ class SpillTest {
 
     private static Script withLongLogs() {
         Script script = withQuota(QUOTA_BYTES);
-        script.runUntil(() -> script.cluster.nodes.stream().anyMatch(node -> node.spills.usedBytes() > 2 * LIMIT_BYTES));
+        script.runUntil(
+                () -> script.cluster.nodes.stream().anyMatch(node -> node.spills.usedBytes() > 2 * LIMIT_BYTES));
         return script;
     }
 
@@ -123,7 +125,8 @@ class SpillTest {
         public void wire(Wiring wiring) {
             List<Sink> sinks = new ArrayList<>();
             for (int i = 0; i < SINKS; i++) {
-                sinks.add(wiring.create("sink-" + i, Sink.class, new Hasher(wiring.publisher("hash-" + i), "hash-" + i)));
+                sinks.add(
+                        wiring.create("sink-" + i, Sink.class, new Hasher(wiring.publisher("hash-" + i), "hash-" + i)));
             }
             wiring.create("source", Floods.Source.class, () -> {
                         Random random = new Random(1);

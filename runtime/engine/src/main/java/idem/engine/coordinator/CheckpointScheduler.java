@@ -114,7 +114,8 @@ final class CheckpointScheduler {
     void heard(long nowNs, int node, long replayNs) {
         earliestWithHubsNs = replayNs > MOST_REPLAY_WITH_HUBS_NS ? nowNs : earliestWithHubsNs;
         double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
-        double dearReplayNs = Math.min((double) (REPLAY_PER_STALL * stallNs), growth * (double) youngsIntervalNs(nowNs));
+        double dearReplayNs =
+                Math.min((double) (REPLAY_PER_STALL * stallNs), growth * (double) youngsIntervalNs(nowNs));
         double leftNs = (Math.max(MOST_REPLAY_NS, dearReplayNs) - (double) replayNs) / growth - (double) tookNs;
         replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
     }

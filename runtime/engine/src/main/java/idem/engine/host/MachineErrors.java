@@ -1,7 +1,7 @@
 package idem.engine.host;
 
-import idem.engine.links.LogLostException;
 import idem.engine.futures.ValueDivergence;
+import idem.engine.links.LogLostException;
 import idem.engine.plan.GraphRules;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.ValueTooLargeError;

@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.ports.SpillDisk;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -13,6 +12,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Threads;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;

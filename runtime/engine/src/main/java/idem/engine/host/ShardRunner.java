@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.shard.Inflow;
 import idem.engine.futures.ValueBatch;
 import idem.engine.insight.CoreActivity;
 import idem.engine.insight.UnresponsiveShard;
@@ -11,6 +10,7 @@ import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.scheduling.Work;
 import idem.engine.shard.Driver;
+import idem.engine.shard.Inflow;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardCancellation;
 import idem.engine.trace.ShardOrigin;

@@ -1,13 +1,13 @@
 package idem.engine.host;
 
-import org.jspecify.annotations.Nullable;
-import idem.engine.ports.SpillDisk;
 import idem.engine.links.Pages;
+import idem.engine.ports.SpillDisk;
 import idem.engine.protocol.Direction;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that a run holds on one node until an epoch commits. Queues and unstored images come out of the same limit,
@@ -147,9 +147,7 @@ final class UncommittedBytes {
     @Nullable
     SpillDisk diskIfNeeded() {
         SpillDisk own = disk;
-        boolean needed = own != null
-                && heldBytes() > limitBytes / SPILL_DIVISOR / node.count()
-                && own.hasRoom();
+        boolean needed = own != null && heldBytes() > limitBytes / SPILL_DIVISOR / node.count() && own.hasRoom();
         return needed ? own : null;
     }
 

@@ -1,9 +1,8 @@
 package idem.engine.links;
 
-import java.util.concurrent.Executor;
-import idem.engine.ports.SpillDisk;
 import idem.engine.futures.FutureName;
 import idem.engine.placement.Traffic;
+import idem.engine.ports.SpillDisk;
 import idem.engine.run.Owner;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.ByteWriter;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -285,7 +285,9 @@ public final class Links {
 
     /** Counts the bytes that {@link #seal} would bring back from the disk into the heap. */
     public long spilledBytesToSeal() {
-        return outgoing.values().stream().mapToLong(link -> link.spilledBytesToSeal(checkpointed)).sum();
+        return outgoing.values().stream()
+                .mapToLong(link -> link.spilledBytesToSeal(checkpointed))
+                .sum();
     }
 
     public List<InFlight> seal() {
@@ -336,10 +338,11 @@ public final class Links {
         List<Log.Extent> extents = new ArrayList<>();
         outgoing.values().forEach(link -> link.takeCold(extents));
         if (!extents.isEmpty()) {
-            var _ = Spill.write(disk, extents).thenRun(() -> shardThread.execute(() -> {
-                extents.forEach(Log.Extent::evict);
-                weigh();
-            }));
+            var _ = Spill.write(disk, extents)
+                    .thenRun(() -> shardThread.execute(() -> {
+                        extents.forEach(Log.Extent::evict);
+                        weigh();
+                    }));
         }
     }
 
@@ -347,8 +350,8 @@ public final class Links {
     public void close() {
         // The heap may be too full to link a lambda.
         for (OutLink link : outgoing.values()) {
- link.close();
- }
+            link.close();
+        }
     }
 
     /** Counts the pages of the logs that commits will free, once objects stop running. */

@@ -7,7 +7,6 @@ import idem.engine.links.Pages.Page;
 import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteWriter;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +76,8 @@ final class Log extends ByteWriter {
             if (page != null) {
                 return new SharedBytes(page.bytes, from, length, page.readers);
             }
-            byte[] content = equals(lastRead) ? lastReadBytes : requireNonNull(spill).read(placeInSpill);
+            byte[] content =
+                    equals(lastRead) ? lastReadBytes : requireNonNull(spill).read(placeInSpill);
             boolean hasMore = from + length < usedBytes;
             lastRead = hasMore ? this : null;
             lastReadBytes = hasMore ? content : NO_BYTES;

@@ -214,7 +214,10 @@ final class OutLink {
     long spilledBytesToSeal(int epoch) {
         return bytes.spilledBytes() == 0
                 ? 0
-                : inFlight(epoch).stream().filter(Logged::isSpilled).mapToLong(Logged::length).sum();
+                : inFlight(epoch).stream()
+                        .filter(Logged::isSpilled)
+                        .mapToLong(Logged::length)
+                        .sum();
     }
 
     /** Adds the full pages that only a replay would read, unless they have been added before. */

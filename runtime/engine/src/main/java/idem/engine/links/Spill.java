@@ -1,9 +1,9 @@
 package idem.engine.links;
 
-import java.util.concurrent.CompletableFuture;
 import idem.engine.ports.SpillDisk;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Full pages of one shard's logs that have gone to the disk in one file. That lasts until the last of them is trimmed. */
 final class Spill {

@@ -1,6 +1,5 @@
 package idem.engine.shard;
 
-import idem.engine.ports.SpillDisk;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
@@ -14,6 +13,7 @@ import idem.engine.links.Header;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;

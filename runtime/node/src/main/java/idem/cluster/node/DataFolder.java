@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import java.util.concurrent.Executor;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,5 @@
 package idem.cluster.node;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ExecutorService;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
@@ -50,6 +46,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,13 @@ public final class Node implements AutoCloseable {
     private final UncommittedBudget backlogs = new UncommittedBudget();
     private final HostSettings limits;
     private final ExecutorService spillWriter = new ThreadPoolExecutor(
-            0, 1, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("spill").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("spill").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     private final SpillFolder spills;
     private final ClusterMember member;
     private final Watchdog watchdog;
@@ -312,7 +318,10 @@ public final class Node implements AutoCloseable {
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(reasonToRestart)).or(this::spillsInTheWay);
+        return workers.lostCore()
+                .or(member.seats()::lostLock)
+                .or(() -> Optional.ofNullable(reasonToRestart))
+                .or(this::spillsInTheWay);
     }
 
     /** Only a commit frees spilled logs, and that may be waiting for their room. */
