@@ -42,6 +42,11 @@ final class NodeSpills implements SpillDisk {
     }
 
     @Override
+    public boolean isCached() {
+        return usedBytes < quotaBytes / node.cores;
+    }
+
+    @Override
     public boolean isHalfFull() {
         return usedBytes > quotaBytes / 2;
     }

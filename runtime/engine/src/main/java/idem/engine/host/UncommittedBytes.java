@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * but never take all of it: only running the objects empties a queue. So does whatever the node's other
  * runs hold, and each run is left a little, since another may wait for its commit for long. It is thread-safe.
  *
- * <p>Logs go to the disk well before the limit is near, so objects wait for a commit only if that is full, failing or too slow.
+ * <p>Logs go to the disk before the limit is reached, so objects wait for a commit only if that is full, failing or too slow.
  */
 final class UncommittedBytes {
     /** This part of the limit is always left for what a commit frees. */
@@ -23,7 +23,7 @@ final class UncommittedBytes {
     /** Images may take as much as this part on top of it, or else be one at a time. */
     private static final int IMAGES_DIVISOR = 4;
 
-    /** Logs are spilled beyond this part of the limit. */
+    /** Logs may be spilled beyond this part of the limit. */
     private static final int SPILL_DIVISOR = 8;
 
     /** What queues and images have lately taken fades by this part at each commit. */
@@ -147,8 +147,12 @@ final class UncommittedBytes {
     @Nullable
     SpillDisk diskIfNeeded() {
         SpillDisk own = disk;
-        boolean needed = own != null && heldBytes() > limitBytes / SPILL_DIVISOR / node.count() && own.hasRoom();
-        return needed ? own : null;
+        long held = heldBytes();
+        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !own.hasRoom()) {
+            return null;
+        }
+        // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from waiting.
+        return own.isCached() || held > roomBytes() / 4 * 3 ? own : null;
     }
 
     /**

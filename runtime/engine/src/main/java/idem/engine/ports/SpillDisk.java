@@ -27,6 +27,9 @@ public interface SpillDisk {
     /** Says whether the node is within its quota, and its disk has not lately failed. */
     boolean hasRoom();
 
+    /** Says whether the machine has memory to spare for a file, so that one which is soon deleted would never reach the disk. */
+    boolean isCached();
+
     /** Says whether the run has used half of its share of that quota. */
     boolean isHalfFull();
 }

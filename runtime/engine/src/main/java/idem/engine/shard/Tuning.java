@@ -28,6 +28,9 @@ public record Tuning(
         boolean eagerInterims,
         boolean auditsIdleObjects,
         Paging paging) {
+    /** Making a file costs little beside writing this much to it. */
+    private static final long AMPLE_SPILL_BYTES = 16 << 20;
+
     public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
         this(sliceNs, 0, pollQuantum, queueBytes, roundTrips, false, false, Paging.on(1));
     }
@@ -56,7 +59,7 @@ public record Tuning(
 
     /** Returns by how much a shard's logs must grow before it spills them again. */
     public long leastSpillBytes() {
-        return queueBytes / 4;
+        return Math.min(queueBytes / 2, AMPLE_SPILL_BYTES);
     }
 
     /** Returns how long one shard may keep others waiting that share its worker. */

@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -36,6 +38,7 @@ final class SpillFolder {
     private static final long UNTOUCHED_BYTES = 1L << 30;
     private static final long RETRY_NS = 10_000_000_000L;
 
+    private static final long MEASURE_EVERY_NS = 100_000_000;
     private static final long STALE_NS = 30_000_000_000L;
 
     /** It stays in a core's cache between our copy and the kernel's. */
@@ -44,6 +47,7 @@ final class SpillFolder {
     private final Path folder;
     private final long mostBytes;
     private final LongSupplier freeDiskBytes;
+    private final BooleanSupplier cacheHasRoom;
     private final Executor writer;
     private final LongSupplier nanoClock;
     private final DistinctLog log = new DistinctLog();
@@ -51,7 +55,10 @@ final class SpillFolder {
     private final AtomicLong names = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong everWrittenBytes = new AtomicLong();
+    private final AtomicBoolean measuring = new AtomicBoolean();
+    private volatile long measureAtNs;
     private volatile long quotaBytes;
+    private volatile boolean cached;
 
     /** When to try a disk again that has refused a file. */
     private volatile long retryAtNs;
@@ -64,14 +71,15 @@ final class SpillFolder {
     private long onDiskBytes;
 
     /** Deletes what an earlier process left. The {@code writer} must run its tasks one at a time, in order. */
-    SpillFolder(Path folder, long mostBytes, LongSupplier freeDiskBytes, Executor writer, LongSupplier nanoClock) {
+    SpillFolder(Path folder, long mostBytes, LongSupplier freeDiskBytes, BooleanSupplier cacheHasRoom, Executor writer, LongSupplier nanoClock) {
         this.folder = folder;
         this.mostBytes = mostBytes;
         this.freeDiskBytes = freeDiskBytes;
+        this.cacheHasRoom = cacheHasRoom;
         this.writer = writer;
         this.nanoClock = nanoClock;
-        quotaBytes = mostBytes;
         retryAtNs = nanoClock.getAsLong();
+        measureAtNs = retryAtNs;
         remove(folder);
     }
 
@@ -88,6 +96,19 @@ final class SpillFolder {
     /** Says whether it takes up room, and no file has come or gone for long. */
     boolean isStale() {
         return usedBytes.get() > 0 && nanoClock.getAsLong() - changedNs > STALE_NS;
+    }
+
+    /** Has the writer ask the kernel, which may block. */
+    private void measureIfDue(long nowNs) {
+        if (nowNs - measureAtNs >= 0 && measuring.compareAndSet(false, true)) {
+            measureAtNs = nowNs + MEASURE_EVERY_NS;
+            writer.execute(() -> {
+                measuring.set(false);
+                long spareBytes = freeDiskBytes.getAsLong() + onDiskBytes - UNTOUCHED_BYTES;
+                quotaBytes = Math.clamp(spareBytes / DISK_DIVISOR, 0, mostBytes);
+                cached = cacheHasRoom.getAsBoolean();
+            });
+        }
     }
 
     private void remove(Path path) {
@@ -123,8 +144,14 @@ final class SpillFolder {
 
         @Override
         public boolean hasRoom() {
-            // Only a write measures the quota anew, so even one of 0 allows a try.
-            return usedBytes.get() <= quotaBytes && nanoClock.getAsLong() - retryAtNs >= 0;
+            long nowNs = nanoClock.getAsLong();
+            measureIfDue(nowNs);
+            return usedBytes.get() < quotaBytes && nowNs - retryAtNs >= 0;
+        }
+
+        @Override
+        public boolean isCached() {
+            return cached;
         }
 
         @Override
@@ -211,22 +238,16 @@ final class SpillFolder {
         }
 
         private boolean tryToWrite(List<SharedBytes> pieces) {
-            long spareBytes = freeDiskBytes.getAsLong() + onDiskBytes - UNTOUCHED_BYTES;
-            quotaBytes = Math.clamp(spareBytes / DISK_DIVISOR, 0, mostBytes);
             try {
-                // Shards ask for room before they know their sizes, so they may overshoot.
-                if (onDiskBytes + sizeBytes() <= 2 * quotaBytes) {
-                    copy(pieces);
-                    onDiskBytes += sizeBytes();
-                    everWrittenBytes.addAndGet(sizeBytes());
-                    return true;
-                }
+                copy(pieces);
+                onDiskBytes += sizeBytes();
+                everWrittenBytes.addAndGet(sizeBytes());
+                return true;
             } catch (IOException e) {
                 log.report(folder + " can't be written, so runs may be slower; check this node's disk");
-                remove(path);
+                retryAtNs = nanoClock.getAsLong() + RETRY_NS;
+                return false;
             }
-            retryAtNs = nanoClock.getAsLong() + RETRY_NS;
-            return false;
         }
 
         private void copy(List<SharedBytes> pieces) throws IOException {

@@ -33,7 +33,7 @@ class SpillFolderTest {
         new Random(1).nextBytes(bytes);
         path = Files.createDirectory(root.resolve("spill"));
         Files.writeString(path.resolve("1"), "left by an earlier process");
-        folder = new SpillFolder(path, 4 * MIB, () -> freeBytes, writer::add, () -> nowNs);
+        folder = new SpillFolder(path, 4 * MIB, () -> freeBytes, () -> true, writer::add, () -> nowNs);
         disk = folder.open();
     }
 
@@ -72,10 +72,10 @@ class SpillFolderTest {
     @Test
     void theQuotaAsksForACommitAndThenRefusesUntilFilesAreDeleted() {
         List<SpillDisk.File> files = List.of(writeAll(), writeAll(), writeAll());
+        assertThat(hasRoomAfter(1)).isTrue();
         assertThat(disk.isHalfFull()).isTrue();
-        assertThat(disk.hasRoom()).isTrue();
 
-        var _ = List.of(writeAll(), writeAll());
+        var _ = writeAll();
         assertThat(disk.hasRoom()).isFalse();
 
         files.forEach(SpillDisk.File::delete);
@@ -84,18 +84,34 @@ class SpillFolderTest {
     }
 
     @Test
-    void aDiskThatIsNearlyFullIsLeftAloneAndTriedAgainLater() {
+    void aDiskThatIsNearlyFullIsLeftAlone() {
         freeBytes = 500 * MIB;
-        assertThat(writeAll().written()).isCompletedExceptionally();
-        assertThat(readers).hasValue(0);
-        assertThat(disk.hasRoom()).isFalse();
+        assertThat(hasRoomAfter(1)).isFalse();
         assertThat(disk.isHalfFull()).isFalse();
 
         freeBytes = 1L << 40;
-        nowNs += 60_000_000_000L;
+        assertThat(hasRoomAfter(1)).isTrue();
+    }
+
+    @Test
+    void aDiskThatHasRefusedAFileIsTriedAgainLater() throws IOException {
+        Files.writeString(path, "not a folder");
+        assertThat(writeAll().written()).isCompletedExceptionally();
+        assertThat(readers).hasValue(0);
+        assertThat(hasRoomAfter(1)).isFalse();
+
+        Files.delete(path);
+        assertThat(hasRoomAfter(60)).isTrue();
         assertThat(folder.isStale()).isFalse();
-        assertThat(disk.hasRoom()).isTrue();
         assertThat(writeAll().written()).isCompleted();
+    }
+
+    @Test
+    void theCacheHasRoomUntilShortlyBeforeTheKernelWouldWrite() {
+        String limit = "nr_dirty_background_threshold 1000";
+        assertThat(PageCache.hasRoom(List.of("nr_dirty 700", "nr_dirty_threshold 2000", limit))).isTrue();
+        assertThat(PageCache.hasRoom(List.of("nr_dirty 800", "nr_dirty_threshold 2000", limit))).isFalse();
+        assertThat(PageCache.hasRoom(List.of())).isFalse();
     }
 
     @Test
@@ -104,6 +120,13 @@ class SpillFolderTest {
         assertThat(folder.isStale()).isFalse();
         nowNs += 60_000_000_000L;
         assertThat(folder.isStale()).isTrue();
+    }
+
+    private boolean hasRoomAfter(int seconds) {
+        nowNs += seconds * 1_000_000_000L;
+        var _ = disk.hasRoom();
+        work();
+        return disk.hasRoom();
     }
 
     private SpillDisk.File writeAll() {
