@@ -271,10 +271,7 @@ public final class Coordinator {
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
         }
-        scheduler.completed(
-                nanoClock.getAsLong(),
-                now.epoch().longestSnapshotNs(),
-                now.epoch().busyShares(pool.coresByNode()).getMax());
+        scheduleAfter(now.epoch());
         proposeCommit(now, RunCommand.Verdict.MOVING);
     }
 
@@ -289,7 +286,7 @@ public final class Coordinator {
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
-            scheduler.completed(nanoClock.getAsLong(), now.epoch().longestSnapshotNs(), busy.getMax());
+            scheduleAfter(now.epoch());
         }
         RunCommand.Verdict verdict = termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
@@ -301,6 +298,10 @@ public final class Coordinator {
         } else {
             proposeCommit(now, verdict);
         }
+    }
+
+    private void scheduleAfter(OpenEpoch complete) {
+        scheduler.completed(nanoClock.getAsLong(), complete.longestSnapshotNs(), complete.snapshotsNs(pool.coresByNode()), complete.busyShares(pool.coresByNode()).getMax());
     }
 
     private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {

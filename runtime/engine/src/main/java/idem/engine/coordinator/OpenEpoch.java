@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import java.util.function.ToDoubleFunction;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -133,12 +134,12 @@ final class OpenEpoch {
 
     /** Returns the shares of their cores that the nodes' shards used. */
     DoubleSummaryStatistics busyShares(Map<Integer, Integer> coresByNode) {
-        Map<Integer, Double> shares = new HashMap<>();
-        for (Report.Checkpoint checkpoint : checkpoints.values()) {
-            int node = course.shards().get(checkpoint.shard()).owner().node();
-            shares.merge(node, checkpoint.usage().load() / coresByNode.getOrDefault(node, 1), Double::sum);
-        }
-        return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
+        return perCore(coresByNode, Report.Usage::load);
+    }
+
+    /** Returns for how long the snapshots took all the cores of the node that had most. */
+    long snapshotsNs(Map<Integer, Integer> coresByNode) {
+        return (long) perCore(coresByNode, usage -> (double) usage.snapshotNs()).getMax();
     }
 
     long[] byShard(ToLongFunction<Report.Usage> measure) {
@@ -170,6 +171,15 @@ final class OpenEpoch {
                 busy.getMin(),
                 busy.getMax(),
                 busy.getAverage());
+    }
+
+    private DoubleSummaryStatistics perCore(Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Usage> measure) {
+        Map<Integer, Double> shares = new HashMap<>();
+        for (Report.Checkpoint checkpoint : checkpoints.values()) {
+            int node = course.shards().get(checkpoint.shard()).owner().node();
+            shares.merge(node, measure.applyAsDouble(checkpoint.usage()) / coresByNode.getOrDefault(node, 1), Double::sum);
+        }
+        return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
     private boolean takesPart(ShardRecord shard) {

@@ -182,7 +182,7 @@ final class Reporter {
             exposure = exposure.plus(
                     runner.isYetToTrim(standing.epoch()) ? 0 : runner.status().exposureNs());
         }
-        return exposure;
+        return statusesOf(runners).anyMatch(ShardStatus::isAhead) ? exposure.whileAhead() : exposure;
     }
 
     private static ReplayAgreement agreementOf(Collection<ShardRunner> runners) {

@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.run.Progress;
 import idem.engine.scheduling.Demand;
 import idem.engine.shard.Shard;
+import idem.engine.tasks.NextTask;
 
 /**
  * What a shard last showed of itself to its host. The worker that has the shard writes it, at three points of a turn, and any
@@ -102,5 +103,11 @@ final class ShardStatus {
     boolean isBehind() {
         Demand last = demand;
         return last.objects() || last.task() != null;
+    }
+
+    /** Says whether the shard has tasks, none of which is awaited yet. */
+    boolean isAhead() {
+        NextTask task = demand.task();
+        return task != null && !task.awaited();
     }
 }

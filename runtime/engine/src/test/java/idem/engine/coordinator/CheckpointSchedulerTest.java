@@ -13,6 +13,7 @@ class CheckpointSchedulerTest {
     private final CheckpointScheduler scheduler = new CheckpointScheduler(0);
     private long nowMs = 60_000;
     private long calledMs;
+    private long snapshotsMs;
 
     @Test
     void restsTwentyTimesAsLongAsTheCheckpointsTook() {
@@ -34,61 +35,70 @@ class CheckpointSchedulerTest {
 
     @Test
     void boundsTheReplayUpToTheNextCommit() {
-        checkpoint(300, 10, 0.5);
+        checkpoint(300, 10, 0.8);
         assertThat((300 + restMs(sinceMs -> sinceMs / 2) + 300) / 2).isEqualTo(1_700);
     }
 
     @Test
     void takesCheapCheckpointsAsOftenAsABusyShardNeeds() {
-        checkpoint(500, 70, 0.1);
+        checkpoint(500, 100, 0.17);
         assertThat(500 + restMs(sinceMs -> sinceMs) + 500).isEqualTo(1_700);
     }
 
     @Test
     void followsAShardThatBecomesBusyWithinAReportAndACheckpoint() {
-        checkpoint(500, 150, 0.01);
+        checkpoint(500, 250, 0.01);
         LongUnaryOperator replayMs = sinceMs -> Math.max(0, sinceMs - 4_000);
         assertThat(replayMs.applyAsLong(500 + restMs(replayMs) + 500)).isBetween(1_700L, 1_700 + REPORT_GAP_MS + 500);
     }
 
     @Test
-    void dearCheckpointsTakeATenthOfACalmRun() {
-        checkpoint(900, 400, 0.1);
-        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9 * 400);
-
-        checkpoint(4_000, 10, 1);
-        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9 * 4_000);
-    }
-
-    @Test
-    void aReplayMayTakeTenTimesAsLongAsADearCheckpoint() {
-        checkpoint(1_000, 10, 0.8);
-        assertThat((1_000 + restMs(sinceMs -> sinceMs / 2) + 1_000) / 2).isEqualTo(8_000);
-    }
-
-    @Test
-    void lossesShortenTheIntervalToYoungsUntilTheyHaveLongStopped() {
-        loseEvery(32_000);
-        checkpoint(1_000, 10, 1);
-        assertThat(1_000 + restMs(sinceMs -> sinceMs)).isBetween(8_000L, 8_010L);
-
-        nowMs += 60_000;
-        checkpoint(1_000, 10, 1);
-        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9_000);
-    }
-
-    @Test
-    void leavesAShardWithLongSnapshotsTimeToWorkHoweverOftenNodesAreLost() {
-        loseEvery(3_000);
+    void leavesAShardWithLongSnapshotsTimeToWork() {
         checkpoint(900, 400, 0.1);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(1_200);
     }
 
     @Test
     void neverSpendsMoreThanHalfOfBusyNodesTimeOnCheckpoints() {
-        loseEvery(3_000);
         checkpoint(4_000, 10, 0.8);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(4_000);
+    }
+
+    @Test
+    void restsThreeTimesAsLongAsTheStallWhileNodesCouldWorkThroughAReplay() {
+        checkpoint(2_000, 10, 1);
+        scheduler.heardAhead(1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(6_000);
+    }
+
+    @Test
+    void dearCheckpointsTakeATenthOfACalmRunAtMost() {
+        nowMs = 2_000;
+        snapshotsMs = 250;
+        checkpoint(1_000, 10, 1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9_000);
+    }
+
+    @Test
+    void aReplayMayTakeAsLongAsTwentyDearCheckpoints() {
+        snapshotsMs = 100;
+        checkpoint(1_000, 10, 1);
+        assertThat((1_000 + restMs(sinceMs -> sinceMs / 2) + 1_000) / 2).isEqualTo(8_000);
+    }
+
+    @Test
+    void lossesShortenTheIntervalToYoungsUntilTheyHaveLongStopped() {
+        for (int loss = 0; loss < 12; loss++) {
+            nowMs += 32_000;
+            scheduler.lost(nowMs * MS);
+        }
+        snapshotsMs = 250;
+        checkpoint(1_000, 10, 1);
+        assertThat(1_000 + restMs(sinceMs -> sinceMs)).isBetween(8_000L, 8_010L);
+
+        nowMs += 300_000;
+        checkpoint(1_000, 10, 1);
+        assertThat(1_000 + restMs(sinceMs -> sinceMs) + 1_000).isEqualTo(20_000);
     }
 
     @Test
@@ -104,7 +114,7 @@ class CheckpointSchedulerTest {
     @Test
     void measuresAYoungRunAgainSoon() {
         nowMs = 2_500;
-        checkpoint(1_000, 10, 0.2);
+        checkpoint(1_000, 10, 0.8);
         assertThat(restMs(sinceMs -> sinceMs / 10)).isEqualTo(2_500);
     }
 
@@ -126,18 +136,11 @@ class CheckpointSchedulerTest {
         assertThat(exposure.replayNs(2)).isEqualTo(600);
     }
 
-    private void loseEvery(long gapMs) {
-        for (int loss = 0; loss < 12; loss++) {
-            nowMs += gapMs;
-            scheduler.lost(nowMs * MS);
-        }
-    }
-
     private void checkpoint(long tookMs, long snapshotMs, double busiestNode) {
         calledMs = nowMs;
         scheduler.called(calledMs * MS);
         nowMs += tookMs;
-        scheduler.completed(nowMs * MS, snapshotMs * MS, busiestNode);
+        scheduler.completed(nowMs * MS, snapshotMs * MS, snapshotsMs * MS, busiestNode);
     }
 
     /** Waits for the next call, while a host reports its replay as a function of the time since the last. */
