@@ -24,14 +24,14 @@ class FolderFormatTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(strings = {"4 4.mirror", "4 4.mirror 5", "4.mirror 5 5.mirror"})
+    @ValueSource(strings = {"4 4.mirror", "4 4.mirror 5", "4.mirror 5 5.mirror", "5 5.mirror 6", "5.mirror 6 6.mirror"})
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
         Importer.prepareOnlyMarks(root);
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-5", "format-5.mirror");
+        assertThat(marks()).containsExactly("format-6", "format-6.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -45,7 +45,13 @@ class FolderFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"3 3.mirror 4 4.mirror", "3 3.mirror 5 5.mirror", "4 4.mirror 5 5.mirror"})
+    @ValueSource(
+            strings = {
+                "3 3.mirror 4 4.mirror",
+                "3 3.mirror 5 5.mirror",
+                "4 4.mirror 5 5.mirror",
+                "5 5.mirror 6 6.mirror"
+            })
     void aFolderOverWhichAnOlderBackupWasCopiedIsRefused(String marks) throws IOException {
         folderMarked(marks);
 
@@ -62,10 +68,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("5 5.mirror 6");
+        folderMarked("6 6.mirror 7");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 6");
-        assertThat(marks()).containsExactly("format-5", "format-5.mirror", "format-6");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 7");
+        assertThat(marks()).containsExactly("format-6", "format-6.mirror", "format-7");
     }
 
     @Test
