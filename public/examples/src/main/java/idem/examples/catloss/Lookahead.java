@@ -14,6 +14,9 @@ record Lookahead(int periods, int lag) {
     /** An assessment that waits costs memory, which only its sampling can repay. */
     private static final int SAMPLES_PER_LAG_PERIOD = 100;
 
+    /** With fewer, sampling an assessment costs less than keeping it in memory and in checkpoints does. */
+    private static final int LEAST_SAMPLES = 1_000;
+
     private static final int BURSTS_PER_LAG = 12;
 
     /** The last of these needs the index that comes with the first result, so nothing later is sent before that. */
@@ -27,6 +30,9 @@ record Lookahead(int periods, int lag) {
     }
 
     static Lookahead suitedTo(Settings settings) {
+        if (settings.samples() < LEAST_SAMPLES) {
+            return none(settings);
+        }
         return new Lookahead(
                 settings.periods(), Math.min(settings.samples() / SAMPLES_PER_LAG_PERIOD, MOST_LAG_PERIODS));
     }

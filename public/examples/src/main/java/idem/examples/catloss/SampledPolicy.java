@@ -1,16 +1,17 @@
 package idem.examples.catloss;
 
 import idem.api.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Samples each damage as it is assessed, and claims at the end of the period. It waits for the index only then, and so
- * can be two periods ahead of the slowest policy instead of one.
+ * Samples a period's assessments together as the period ends, in a loop that can run in vectors, and then claims. It keeps
+ * no array from one period to the next, so checkpoints find it small.
  */
 final class SampledPolicy implements Policy {
     private final Sampler sampler;
     private final Claimant claimant;
-    private final Damages unclaimed = new Damages();
-    private Future<Double> periodIndex = Future.of(1.0);
+    private @Nullable Assessments period;
+    private int lastCount;
 
     SampledPolicy(Sampler sampler, Claimant claimant) {
         this.sampler = sampler;
@@ -19,17 +20,20 @@ final class SampledPolicy implements Policy {
 
     @Override
     public void assess(int event, int year, double intensity, Future<Double> index) {
-        periodIndex = index;
-        unclaimed.add(event, year, sampler.damage(event, intensity));
+        if (period == null) {
+            period = new Assessments(index, lastCount);
+        }
+        period.add(event, year, intensity);
     }
 
     @Override
     public void endPeriod(int nextEvent) {
-        double index = periodIndex.get();
-        for (int i = 0; i < unclaimed.count(); i++) {
-            claimant.claim(unclaimed.event(i), unclaimed.year(i), index, unclaimed.share(i));
+        if (period != null) {
+            period.sample(sampler);
+            period.claim(claimant);
+            lastCount = period.count();
+            period = null;
         }
-        unclaimed.clear();
         claimant.endPeriod(nextEvent);
     }
 }
