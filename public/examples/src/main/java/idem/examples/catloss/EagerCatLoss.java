@@ -8,6 +8,6 @@ public final class EagerCatLoss implements Program {
     @Override
     public void wire(Wiring wiring) {
         Settings settings = Settings.read(wiring.input());
-        CatLoss.wire(wiring, settings, Lookahead.none(settings), DirectPolicy::new);
+        CatLoss.wire(wiring, settings, Lookahead.none(settings), SampledPolicy::new);
     }
 }
