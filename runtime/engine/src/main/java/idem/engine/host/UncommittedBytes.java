@@ -151,10 +151,6 @@ final class UncommittedBytes {
         if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !own.hasRoom()) {
             return null;
         }
-        if (reservedBytes.get() > limitBytes / 4 * 3) {
-            // Deep queues are what fills the heap, and a wait for a commit also holds back those who add to them.
-            return null;
-        }
         // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from waiting.
         return own.isCached() || held > roomBytes() / 4 * 3 ? own : null;
     }

@@ -84,6 +84,10 @@ final class Log extends ByteWriter {
             return new SharedBytes(content, from, length, null);
         }
 
+        private boolean isBeingRead() {
+            return page != null && page.readers.get() > 0;
+        }
+
         private void drop() {
             if (page == null) {
                 spilledBytes -= usedBytes;
@@ -145,9 +149,12 @@ final class Log extends ByteWriter {
         return batch;
     }
 
-    /** Adds the full pages before that of the {@code firstUnsent} batch, if there is one. No page is added twice. */
+    /**
+     * Adds the full pages before that of the {@code firstUnsent} batch, if there is one. No page is added twice. It stops at one
+     * that the network or a queue still reads, since that would stay in the heap, and no longer be counted.
+     */
     void takeCold(@Nullable Logged firstUnsent, List<Extent> extents) {
-        while (hot.size() > 1 && (firstUnsent == null || isBefore(hot.getFirst(), firstUnsent))) {
+        while (hot.size() > 1 && !hot.getFirst().isBeingRead() && (firstUnsent == null || isBefore(hot.getFirst(), firstUnsent))) {
             cold.addLast(hot.removeFirst());
             extents.add(cold.getLast());
         }
@@ -195,7 +202,7 @@ final class Log extends ByteWriter {
 
     /** The usual page would stay largely empty after a value of over a quarter of it, and be most of a short log. */
     private boolean wouldWasteAPage(int more) {
-        return more > (pageBytes < Pages.LARGEST_BYTES ? LARGE_BYTES : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
+        return more > (pageBytes + spilledBytes < Pages.LARGEST_BYTES ? LARGE_BYTES : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
     }
 
     /** A batch that is being sent again may be in a cold page, and so before every hot one. */
