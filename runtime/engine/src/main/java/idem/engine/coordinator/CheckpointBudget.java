@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.protocol.Report;
 /**
  * Limits how much of a run goes on checkpoints that are dear. They take a tenth of it at most, until losses make more of them
  * pay. See journal/spilling-the-logs.md.
@@ -7,6 +8,9 @@ package idem.engine.coordinator;
 final class CheckpointBudget {
     /** Hashing, sending and writing three copies take about three times as long as the snapshots do. */
     private static final long COST_PER_SNAPSHOT = 4;
+
+    /** A small snapshot that seems dearer has met cold code or a pause, which the next will not. */
+    private static final long MOST_COST_NS_PER_BYTE = 50;
 
     private static final long LEAST_INTERVAL_PER_COST = 10;
 
@@ -31,9 +35,14 @@ final class CheckpointBudget {
         lostNs = nowNs - LEAST_LOSS_GAP_NS;
     }
 
-    /** Hears for how long an epoch's snapshots took all the cores of the node that had most. */
-    void observe(long snapshotsNs) {
-        costNs = COST_PER_SNAPSHOT * snapshotsNs;
+    /** Estimates the time on a core that one shard's checkpoint took, on all nodes together. */
+    static long costNs(Report.Checkpoint checkpoint) {
+        return Math.min(COST_PER_SNAPSHOT * checkpoint.usage().snapshotNs(), MOST_COST_NS_PER_BYTE * checkpoint.layer().bytes());
+    }
+
+    /** Hears for how long an epoch's checkpoints took all the cores of the node that had most. */
+    void observe(long epochCostNs) {
+        costNs = epochCostNs;
     }
 
     void lost(long nowNs) {

@@ -85,11 +85,11 @@ final class CheckpointScheduler {
      * scarce, for all the time that they took. Sizes say little: on a small machine most of that goes on packets, files
      * and code that is run too seldom to be compiled.
      *
-     * @param snapshotsNs as in {@link CheckpointBudget#observe}
+     * @param costNs as in {@link CheckpointBudget#observe}
      * @param busiestNode the share of its cores that the busiest node's shards had used
      */
-    void completed(long nowNs, long longestSnapshotNs, long snapshotsNs, double busiestNode) {
-        budget.observe(snapshotsNs);
+    void completed(long nowNs, long longestSnapshotNs, long costNs, double busiestNode) {
+        budget.observe(costNs);
         tookNs = nowNs - calledNs;
         committedCallNs = calledNs;
         earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;

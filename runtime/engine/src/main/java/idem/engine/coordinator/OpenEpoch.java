@@ -134,12 +134,12 @@ final class OpenEpoch {
 
     /** Returns the shares of their cores that the nodes' shards used. */
     DoubleSummaryStatistics busyShares(Map<Integer, Integer> coresByNode) {
-        return perCore(coresByNode, Report.Usage::load);
+        return perCore(coresByNode, checkpoint -> checkpoint.usage().load());
     }
 
-    /** Returns for how long the snapshots took all the cores of the node that had most. */
-    long snapshotsNs(Map<Integer, Integer> coresByNode) {
-        return (long) perCore(coresByNode, usage -> (double) usage.snapshotNs()).getMax();
+    /** Estimates for how long the checkpoints took all the cores of the node that had most. */
+    long costNs(Map<Integer, Integer> coresByNode) {
+        return (long) perCore(coresByNode, CheckpointBudget::costNs).getMax();
     }
 
     long[] byShard(ToLongFunction<Report.Usage> measure) {
@@ -173,11 +173,11 @@ final class OpenEpoch {
                 busy.getAverage());
     }
 
-    private DoubleSummaryStatistics perCore(Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Usage> measure) {
+    private DoubleSummaryStatistics perCore(Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Checkpoint> measure) {
         Map<Integer, Double> shares = new HashMap<>();
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
             int node = course.shards().get(checkpoint.shard()).owner().node();
-            shares.merge(node, measure.applyAsDouble(checkpoint.usage()) / coresByNode.getOrDefault(node, 1), Double::sum);
+            shares.merge(node, measure.applyAsDouble(checkpoint) / coresByNode.getOrDefault(node, 1), Double::sum);
         }
         return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }

@@ -13,7 +13,7 @@ class CheckpointSchedulerTest {
     private final CheckpointScheduler scheduler = new CheckpointScheduler(0);
     private long nowMs = 60_000;
     private long calledMs;
-    private long snapshotsMs;
+    private long costMs;
 
     @Test
     void restsTwentyTimesAsLongAsTheCheckpointsTook() {
@@ -74,14 +74,14 @@ class CheckpointSchedulerTest {
     @Test
     void dearCheckpointsTakeATenthOfACalmRunAtMost() {
         nowMs = 2_000;
-        snapshotsMs = 250;
+        costMs = 1_000;
         checkpoint(1_000, 10, 1);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9_000);
     }
 
     @Test
     void aReplayMayTakeAsLongAsTwentyDearCheckpoints() {
-        snapshotsMs = 100;
+        costMs = 400;
         checkpoint(1_000, 10, 1);
         assertThat((1_000 + restMs(sinceMs -> sinceMs / 2) + 1_000) / 2).isEqualTo(8_000);
     }
@@ -92,7 +92,7 @@ class CheckpointSchedulerTest {
             nowMs += 32_000;
             scheduler.lost(nowMs * MS);
         }
-        snapshotsMs = 250;
+        costMs = 1_000;
         checkpoint(1_000, 10, 1);
         assertThat(1_000 + restMs(sinceMs -> sinceMs)).isBetween(8_000L, 8_010L);
 
@@ -140,7 +140,7 @@ class CheckpointSchedulerTest {
         calledMs = nowMs;
         scheduler.called(calledMs * MS);
         nowMs += tookMs;
-        scheduler.completed(nowMs * MS, snapshotMs * MS, snapshotsMs * MS, busiestNode);
+        scheduler.completed(nowMs * MS, snapshotMs * MS, costMs * MS, busiestNode);
     }
 
     /** Waits for the next call, while a host reports its replay as a function of the time since the last. */
