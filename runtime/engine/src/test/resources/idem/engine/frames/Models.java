@@ -56,6 +56,7 @@ public class Models implements idem.api.Program {
         damage(0); damagesOf100(0); damagesOf10000(0); european(0); asian(0); barrier(0); compoundPoisson(0); pareto(0);
         credit(0); circle(0); interpolation(0); binarySearch(0); histogram(0); windField(0); floats(0); gaussian(0);
         markov(0); queue(0); rejection(0); ruin(0); axpy(0); dot(0); lanes(0); aggregate(0); copula(0);
+        heston(0); basket(0); bootstrap(0); annuity(0); reliability(0); metropolis(0);
     }
 
     static long mix(long x) {
@@ -356,6 +357,104 @@ public class Models implements idem.api.Program {
             }
         }
         return ruined;
+    }
+
+    public double heston(int n) {
+        var random = new SplittableRandom(stream());
+        double dt = 1.0 / 250, rho = -0.7, payoffs = 0;
+        for (int path = 0; path < n / 250; path++) {
+            double price = 100, variance = 0.04;
+            for (int day = 0; day < 250; day++) {
+                double z1 = normal(random.nextDouble(), random.nextDouble());
+                double z2 = rho * z1 + Math.sqrt(1 - rho * rho) * normal(random.nextDouble(), random.nextDouble());
+                double positive = Math.max(variance, 0);
+                price *= exp((0.03 - positive / 2) * dt + Math.sqrt(positive * dt) * z1);
+                variance += 1.5 * (0.04 - positive) * dt + 0.3 * Math.sqrt(positive * dt) * z2;
+            }
+            payoffs += Math.max(price - 100, 0);
+        }
+        return payoffs;
+    }
+
+    public double basket(int n) {
+        double[][] cholesky = {{1}, {0.5, 0.866}, {0.3, 0.2, 0.933}, {0.1, 0.4, 0.2, 0.889}};
+        double[] weights = {40, 30, 20, 10}, shocks = new double[4];
+        var random = new SplittableRandom(stream());
+        double payoffs = 0;
+        for (int path = 0; path < n / 4; path++) {
+            for (int i = 0; i < shocks.length; i++) shocks[i] = normal(random.nextDouble(), random.nextDouble());
+            double value = 0;
+            for (int i = 0; i < weights.length; i++) {
+                double z = 0;
+                for (int j = 0; j <= i; j++) z += cholesky[i][j] * shocks[j];
+                value += weights[i] * exp(0.01 + 0.2 * z);
+            }
+            payoffs += Math.max(value - 100, 0);
+        }
+        return payoffs;
+    }
+
+    public double bootstrap(int n) {
+        var random = new SplittableRandom(stream());
+        double[] means = new double[n / exposures.length + 1];
+        for (int b = 0; b < means.length; b++) {
+            double sum = 0;
+            for (int i = 0; i < exposures.length; i++) sum += exposures[random.nextInt(exposures.length)];
+            means[b] = sum / exposures.length;
+        }
+        Arrays.sort(means);
+        return means[means.length * 95 / 100];
+    }
+
+    public double annuity(int n) {
+        var random = new SplittableRandom(stream());
+        double total = 0;
+        for (int life = 0; life < n / 20; life++) {
+            double discount = 1, value = 0;
+            for (int age = 65; age < 120; age++) {
+                double mortality = 1 - exp(-0.00003 * pow(1.1, age));
+                if (random.nextDouble() < mortality) break;
+                discount /= 1.03;
+                value += 1000 * discount;
+            }
+            total += value;
+        }
+        return total;
+    }
+
+    static double weibull(double scale, double shape, double u) {
+        return scale * pow(-log(1 - u), 1 / shape);
+    }
+
+    public double reliability(int n) {
+        var random = new Random(stream());
+        double sum = 0, squares = 0;
+        int early = 0;
+        for (int trial = 0; trial < n / 3; trial++) {
+            double pump = weibull(900, 1.5, random.nextDouble());
+            double spare = weibull(700, 1.2, random.nextDouble());
+            double valve = -2000 * log(1 - random.nextDouble());
+            double life = Math.min(Math.max(pump, spare), valve);
+            sum += life;
+            squares += life * life;
+            if (life < 100) early++;
+        }
+        return sum + Math.sqrt(squares) + early;
+    }
+
+    static double logDensity(double x) {
+        return -x * x * x * x / 4 + x * x;
+    }
+
+    public double metropolis(int n) {
+        var random = new SplittableRandom(stream());
+        double x = 0, squares = 0;
+        for (int step = 0; step < n; step++) {
+            double proposal = x + 2 * (random.nextDouble() - 0.5);
+            if (log(random.nextDouble()) < logDensity(proposal) - logDensity(x)) x = proposal;
+            squares += x * x;
+        }
+        return squares;
     }
 
     public double axpy(int n) {
