@@ -58,7 +58,7 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
             method.instructions.add(new JumpInsnNode(Opcodes.IF_ICMPLT, done));
         }
         code.visitInvokeDynamicInsn(
-                "kernel", "()L" + KERNEL + ";", LINK, plan.body().encode(), (int) plan.cost());
+                "kernel", "()L" + KERNEL + ";", LINK, plan.body().encode(), plan.likelyMostCost());
         code.dup();
         code.visitVarInsn(Opcodes.ASTORE, kernel);
         loadWorkspace(code, slots);

@@ -23,6 +23,9 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** They all go into one method, with a local variable each. */
     private static final int MOST_SCALAR_NODES = 700;
 
+    /** How many times longer than the estimates assume a loop may well be, if its count is not in the code. */
+    private static final int UNKNOWN_COUNT_FACTOR = 128;
+
     public static LoopPlan of(LoopBody body, int lanes) {
         var costs = new Costs(lanes);
         LoopBody repeated =
@@ -50,6 +53,13 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
                         .mapToInt(stage -> stage.nodes().size())
                         .sum();
         return saving > LEAST_SAVING * cost && scalarNodes <= MOST_SCALAR_NODES;
+    }
+
+    /** {@return the cost by which to judge when compiling is due} It errs on the high side, since waiting loses more. */
+    public int likelyMostCost() {
+        boolean hasUnknownCount = !body.where(node -> node.is(Operation.REPEAT) && !node.next().is(Operation.CONSTANT))
+                .isEmpty();
+        return (int) (hasUnknownCount ? UNKNOWN_COUNT_FACTOR * cost : cost);
     }
 
     /** {@return how many iterations repay the calls, and a vector that is mostly empty} */

@@ -21,6 +21,7 @@ enum Opcode {
     VPADDQ(0xD4),
     VPSUBQ(0xFB),
     VPMULLQ(0x3840),
+    VPMULLD(0x3840, Prefix.X66, false),
     VPMULDQ(0x3828),
     VPMULUDQ(0xF4),
     VPAND(0xDB),
@@ -64,6 +65,8 @@ enum Opcode {
         static final int XF3 = 2;
     }
 
+    static final int LEAST_LATENCY = Integer.getInteger("x.lat", 2);
+
     /** What follows the escape 0x0F. */
     private final int bytes;
 
@@ -90,6 +93,17 @@ enum Opcode {
 
     int lastByte() {
         return bytes & 0xFF;
+    }
+
+    /** {@return about how many cycles pass before its result can be read} */
+    int latency() {
+        return switch (this) {
+            case VSQRTPD -> 20;
+            case VDIVPD -> 13;
+            case VPMULLQ, VPMULLD, VPMULDQ, VPMULUDQ, VMULPD, VFMADD213PD, VCVTQQ2PD, VCVTTPD2QQ, VROUNDPD -> 4;
+            case VADDPD, VSUBPD -> 3;
+            default -> LEAST_LATENCY;
+        };
     }
 
     boolean vexW() {

@@ -1,5 +1,6 @@
 package idem.verifier.vectorizer.x86;
 
+import java.util.function.Supplier;
 import static idem.verifier.vectorizer.x86.Assembler.K1;
 import static idem.verifier.vectorizer.x86.Assembler.R10;
 import static idem.verifier.vectorizer.x86.Assembler.R11;
@@ -73,6 +74,19 @@ final class Routine {
         // The prologue comes last, since only then is it known where the slots are.
         assembler.jump(Jump.ALWAYS, prologue);
         assembler.bind(start);
+        if (Boolean.getBoolean("x.all")) {
+            java.util.Set<Vector> later = new java.util.HashSet<>();
+            for (int end = instructions.size(); end > 0; ) {
+                int from = end;
+                while (from > 0 && instructions.get(from - 1).result() != null) from--;
+                if (from == end) { later.addAll(instructions.get(--end).inputs()); continue; }
+                var run = instructions.subList(from, end);
+                var ordered = ListScheduler.schedule(run, run.stream().map(Instruction::result).filter(later::contains).toList(), Integer.getInteger("x.regs", width == Width.AVX512 ? 20 : 10));
+                run.clear(); run.addAll(ordered);
+                ordered.forEach(i -> later.addAll(i.inputs()));
+                end = from;
+            }
+        }
         new RegisterAllocator(this, scratch() - reservedRegisters).encode(instructions);
         assembler.bind(prologue);
         int first = reserve.applyAsInt((slots + 1) * width.lanes());
@@ -85,6 +99,7 @@ final class Routine {
             pool.push(0L);
         }
         byte[] code = assembler.toBytes();
+        if (Boolean.getBoolean("x.dump")) try { java.nio.file.Files.write(java.nio.file.Path.of("/tmp/vectors/dump/" + code.length), code); } catch (java.io.IOException e) {}
         ByteBuffer image =
                 ByteBuffer.allocate(pool.size() * Long.BYTES + code.length).order(ByteOrder.LITTLE_ENDIAN);
         pool.forEach(image::putLong);
@@ -117,9 +132,13 @@ final class Routine {
     /** @param words one for each lane, or one for all */
     Vector constant(List<Long> words) {
         return constants.computeIfAbsent(words, _ -> {
-            words.reversed().forEach(pool::push);
+            // No instruction of AVX2 can broadcast its own operand.
+            boolean isBroadcast = words.size() == 1 && width == Width.AVX512;
+            for (int lane = isBroadcast ? 0 : width.lanes() - 1; lane >= 0; lane--) {
+                pool.push(words.get(lane % words.size()));
+            }
             var home = new Memory(CODE, -pool.size() * Long.BYTES);
-            var constant = new Vector(words.size() == 1 ? home.broadcast() : home);
+            var constant = new Vector(isBroadcast ? home.broadcast() : home);
             constant.literal = words.size() == 1 ? words.getFirst() : null;
             return constant;
         });
@@ -132,15 +151,32 @@ final class Routine {
         return result;
     }
 
+    /** The same, for one that may take longer than a move. */
+    Vector compute(Opcode opcode, Form form, List<Vector> inputs, Consumer<Assigned> encoder) {
+        Vector result = compute(form, inputs, encoder);
+        result.latency = opcode.latency();
+        return result;
+    }
+
+    /** Adds straight code that only computes the results which it returns, and has the {@link ListScheduler} order it. */
+    void schedule(Supplier<List<Vector>> straightCode) {
+        int start = instructions.size();
+        List<Vector> results = straightCode.get();
+        List<Instruction> added = instructions.subList(start, instructions.size());
+        List<Instruction> ordered = ListScheduler.schedule(added, results, Integer.getInteger("x.regs", width == Width.AVX512 ? 16 : 9));
+        added.clear();
+        instructions.addAll(ordered);
+    }
+
     Vector unary(Opcode opcode, Vector input, int... immediate) {
-        return compute(Form.LAST_ANYWHERE, List.of(input), at -> {
+        return compute(opcode, Form.LAST_ANYWHERE, List.of(input), at -> {
             assembler.vector(opcode, at.result(), 0, at.last());
             assembler.bytes(immediate);
         });
     }
 
     Vector binary(Opcode opcode, Vector left, Vector right, int... immediate) {
-        return compute(Form.LAST_ANYWHERE, List.of(left, right), at -> {
+        return compute(opcode, Form.LAST_ANYWHERE, List.of(left, right), at -> {
             assembler.vector(opcode, at.result(), at.register(0), at.last());
             assembler.bytes(immediate);
         });

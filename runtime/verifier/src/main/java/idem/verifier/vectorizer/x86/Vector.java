@@ -17,6 +17,9 @@ final class Vector {
     @Nullable
     Long literal;
 
+    /** About how many cycles its instruction takes. */
+    int latency = Opcode.LEAST_LATENCY;
+
     boolean isSpilled;
     int register = NO_REGISTER;
 

@@ -1,5 +1,6 @@
 package idem.verifier.vectorizer.x86;
 
+import static idem.verifier.vectorizer.x86.Opcode.VPMULLD;
 import static idem.verifier.vectorizer.x86.Opcode.ARITHMETIC_SHIFT;
 import static idem.verifier.vectorizer.x86.Opcode.LOGICAL_SHIFT;
 import static idem.verifier.vectorizer.x86.Opcode.VADDPD;
@@ -97,7 +98,7 @@ record VectorArithmetic(Routine code) {
                         VPOR,
                         code.binary(VPAND, code.binary(VMAXPD, x, y), code.binary(VMAXPD, y, x)),
                         compare(VCMPPD, x, y, UNORDERED));
-            case FMA -> overwrite(VFMADD213PD, operands);
+            case FMA -> multiplyAdd(x, operands.get(1), y);
             case LONG_TO_INT -> toInt(x);
             case LONG_TO_DOUBLE -> longToDouble(x);
             case SMALL_TO_DOUBLE -> smallToDouble(x);
@@ -168,9 +169,25 @@ record VectorArithmetic(Routine code) {
         if (isWide()) {
             return code.binary(VPMULLQ, x, y);
         }
-        Vector highOfY = y.literal != null ? code.constant(y.literal >>> Integer.SIZE) : highHalf(y);
-        Vector crossed = code.binary(VPADDQ, code.binary(VPMULUDQ, highHalf(x), y), code.binary(VPMULUDQ, x, highOfY));
+        Vector crossed;
+        if (y.literal != null && Integer.getInteger("x.mul", 0) == 1) {
+            Vector halves = code.binary(VPMULLD, x, code.constant(Long.rotateLeft(y.literal, Integer.SIZE)));
+            return code.binary(VPADDQ, code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), code.binary(VPAND, halves, code.constant(-1L << 32))), shift(Operation.SHIFT_LEFT, halves, 32));
+        }
+        if (y.literal != null && Integer.getInteger("x.mul", 0) == 2) {
+            return code.binary(VPADDQ, code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), code.binary(VPMULLD, x, code.constant(y.literal << 32))), shift(Operation.SHIFT_LEFT, code.binary(VPMULUDQ, x, code.constant(y.literal >>> 32)), 32));
+        }
+        if (y.literal != null && Integer.getInteger("x.mul", 0) == 0) {
+            Vector halves = code.binary(VPMULLD, x, code.constant(Long.rotateLeft(y.literal, Integer.SIZE)));
+            crossed = code.binary(VPADDQ, highHalf(halves), halves);
+        } else {
+            crossed = code.binary(VPADDQ, code.binary(VPMULUDQ, highHalf(x), y), code.binary(VPMULUDQ, x, highHalf(y)));
+        }
         return code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), shift(Operation.SHIFT_LEFT, crossed, Integer.SIZE));
+    }
+
+    Vector multiplyAdd(Vector x, Vector y, Vector addend) {
+        return overwrite(VFMADD213PD, List.of(x, y, addend));
     }
 
     Vector shift(Operation shift, Vector x, int count) {
@@ -206,18 +223,22 @@ record VectorArithmetic(Routine code) {
         return code.binary(VPSUBQ, code.binary(VPXOR, x, signBit), signBit);
     }
 
-    private Vector select(Vector mask, Vector ifTrue, Vector ifFalse) {
-        if (isWide()) {
-            return overwrite(VPTERNLOGQ, List.of(ifFalse, mask, ifTrue), 0xB8);
-        }
-        return code.compute(Form.LAST_ANYWHERE, List.of(ifFalse, mask, ifTrue), at -> {
+    Vector select(Vector mask, Vector ifTrue, Vector ifFalse) {
+        return isWide()
+                ? overwrite(VPTERNLOGQ, List.of(mask, ifFalse, ifTrue), 0xAC)
+                : selectBySign(mask, ifTrue, ifFalse);
+    }
+
+    /** This is only for AVX2. */
+    Vector selectBySign(Vector signed, Vector ifNegative, Vector otherwise) {
+        return code.compute(Form.LAST_ANYWHERE, List.of(otherwise, signed, ifNegative), at -> {
             code.assembler.vector(VBLENDVPD, at.result(), at.register(0), at.last());
             code.assembler.bytes(at.register(1) << 4);
         });
     }
 
     private Vector overwrite(Opcode opcode, List<Vector> operands, int... immediate) {
-        return code.compute(Form.OVERWRITES_FIRST, operands, at -> {
+        return code.compute(opcode, Form.OVERWRITES_FIRST, operands, at -> {
             code.assembler.vector(opcode, at.result(), at.register(1), at.last());
             code.assembler.bytes(immediate);
         });

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-import static idem.verifier.vectorizer.x86.Assembler.R8;
 import static idem.verifier.vectorizer.x86.Assembler.RAX;
 import static idem.verifier.vectorizer.x86.Opcode.VPAND;
 import static idem.verifier.vectorizer.x86.Opcode.VPOR;
@@ -61,6 +60,11 @@ final class VectorBody {
         values.put(node, value);
     }
 
+    /** {@return a node's value, where there is just one vector} */
+    Vector only(Node node) {
+        return valueOf(node).getFirst();
+    }
+
     /** @param stopped where to jump if a lane stops, which is before anything is stored into an array */
     void write(Label stopped) {
         stage.inputs().forEach(input -> define(input, each(vector -> new Vector(column(input, vector)))));
@@ -88,7 +92,7 @@ final class VectorBody {
         }
     }
 
-    private void compute(Node node) {
+    void compute(Node node) {
         if (node.is(Operation.RESULT) && !results.containsKey(node.operand(0))) {
             writeLoop(node.loop());
         }
@@ -111,12 +115,14 @@ final class VectorBody {
                         ? arrays.loadNext(node, ahead(vector))
                         : arrays.loadLast(node, function.laneNumbers(), present);
             default ->
-                new VectorArithmetic(code)
-                        .compute(
-                                node,
-                                IntStream.range(0, node.operands().size())
-                                        .mapToObj(operand)
-                                        .toList());
+                new Conversions(code, stage, other -> valueOf(other).get(vector))
+                        .fuse(node)
+                        .orElseGet(() -> new VectorArithmetic(code)
+                                .compute(
+                                        node,
+                                        IntStream.range(0, node.operands().size())
+                                                .mapToObj(operand)
+                                                .toList()));
         };
     }
 
@@ -145,7 +151,7 @@ final class VectorBody {
     }
 
     private void writeCounted(Node loop, List<Vector> entered, Map<Node, List<Operand>> variables, Label done) {
-        Operand left = isInnermostCounted(loop) ? new Register(R8) : code.newSlot();
+        Operand left = isInnermostCounted(loop) ? UnrolledLoop.LEFT : code.newSlot();
         Memory count = Objects.requireNonNull(function.parameter(loop.next()).home);
         var head = new Label();
         code.scalar(() -> {
@@ -157,6 +163,13 @@ final class VectorBody {
             assembler.general(General.SUB, VectorLoop.FUEL, RAX);
         });
         function.requireFuel(Layout.OVERDRAFT);
+        if (isInnermostCounted(loop) && UnrolledLoop.suits(stage, loop)) {
+            writeUnrolled(loop, entered, variables, head);
+            code.scalar(() -> {
+                assembler.immediate(General.CMP, left, 0);
+                assembler.jump(Jump.IF_EQUAL, done);
+            });
+        }
         code.bind(head);
         define(loop, entered);
         writeIteration(loop, variables);
@@ -164,6 +177,23 @@ final class VectorBody {
             assembler.immediate(General.SUB, left, 1);
             assembler.jump(Jump.IF_UNEQUAL, head);
         });
+    }
+
+    /** @param unfit where to go on, with nothing changed, unless every vector can take its strips */
+    private void writeUnrolled(Node loop, List<Vector> entered, Map<Node, List<Operand>> variables, Label unfit) {
+        List<UnrolledLoop> loops = each(vector -> new UnrolledLoop(function, loop, narrowedTo(vector)));
+        for (int vector = 0; vector < vectors; vector++) {
+            loops.get(vector).jumpIfUnfit(entered.get(vector), unfit);
+        }
+        List<Map<Node, Operand>> slots = loops.stream().map(UnrolledLoop::write).toList();
+        variables.forEach((phi, places) ->
+                write(places, each(vector -> code.read(Objects.requireNonNull(slots.get(vector).get(phi))))));
+    }
+
+    private VectorBody narrowedTo(int vector) {
+        var narrow = new VectorBody(function, 1, present);
+        values.forEach((node, value) -> narrow.define(node, List.of(value.get(vector))));
+        return narrow;
     }
 
     private void writeMasked(Node loop, List<Vector> entered, Map<Node, List<Operand>> variables) {

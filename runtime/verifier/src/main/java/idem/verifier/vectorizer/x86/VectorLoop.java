@@ -39,7 +39,7 @@ public final class VectorLoop {
 
     private static final int COUNT = RSI;
 
-    private static final int MOST_VECTORS = 4;
+    private static final int MOST_VECTORS = Integer.getInteger("x.vectors", 4);
 
     /** Longer code than this, in nodes times vectors, would not fit the processor's cache of decoded instructions. */
     private static final int MOST_INTERLEAVED = 2400;
