@@ -298,10 +298,17 @@ public final class KernelWriter {
 
     private void returnTaken() {
         Label ended = code.newLabel();
+        Label hasMore = code.newLabel();
         code.loadLocal(taken);
         code.dup();
         code.push(mostIterations());
-        code.ifICmp(GeneratorAdapter.LT, ended);
+        code.ifICmp(GeneratorAdapter.GE, hasMore);
+        values.loadWords();
+        code.push(Layout.FUEL);
+        code.arrayLoad(LONG_TYPE);
+        code.push(0L);
+        code.ifCmp(LONG_TYPE, GeneratorAdapter.GE, ended);
+        code.mark(hasMore);
         code.visitInsn(Opcodes.INEG);
         code.mark(ended);
         code.returnValue();

@@ -168,7 +168,7 @@ public final class Canonicalizer {
     }
 
     private void findSum(Node variable) {
-        if (variable.isInduction()) {
+        if (variable.isInduction() || variable.first().variableType().getSort() < Type.INT) {
             return;
         }
         termOf(variable.next(), variable, new HashMap<>()).ifPresent(term -> {

@@ -12,7 +12,7 @@ import java.util.Objects;
  * queue of about a hundred places, which a few long chains fill with instructions that only wait.
  */
 final class ListScheduler {
-    private static final int INSTRUCTIONS_PER_CYCLE = Integer.getInteger("x.issue", 4);
+    private static final int INSTRUCTIONS_PER_CYCLE = 4;
 
     /** How many instructions one may overtake. */
     private static final int WINDOW = 256;

@@ -65,7 +65,7 @@ enum Opcode {
         static final int XF3 = 2;
     }
 
-    static final int LEAST_LATENCY = Integer.getInteger("x.lat", 2);
+    static final int LEAST_LATENCY = 2;
 
     /** What follows the escape 0x0F. */
     private final int bytes;

@@ -74,19 +74,6 @@ final class Routine {
         // The prologue comes last, since only then is it known where the slots are.
         assembler.jump(Jump.ALWAYS, prologue);
         assembler.bind(start);
-        if (Boolean.getBoolean("x.all")) {
-            java.util.Set<Vector> later = new java.util.HashSet<>();
-            for (int end = instructions.size(); end > 0; ) {
-                int from = end;
-                while (from > 0 && instructions.get(from - 1).result() != null) from--;
-                if (from == end) { later.addAll(instructions.get(--end).inputs()); continue; }
-                var run = instructions.subList(from, end);
-                var ordered = ListScheduler.schedule(run, run.stream().map(Instruction::result).filter(later::contains).toList(), Integer.getInteger("x.regs", width == Width.AVX512 ? 20 : 10));
-                run.clear(); run.addAll(ordered);
-                ordered.forEach(i -> later.addAll(i.inputs()));
-                end = from;
-            }
-        }
         new RegisterAllocator(this, scratch() - reservedRegisters).encode(instructions);
         assembler.bind(prologue);
         int first = reserve.applyAsInt((slots + 1) * width.lanes());
@@ -99,7 +86,6 @@ final class Routine {
             pool.push(0L);
         }
         byte[] code = assembler.toBytes();
-        if (Boolean.getBoolean("x.dump")) try { java.nio.file.Files.write(java.nio.file.Path.of("/tmp/vectors/dump/" + code.length), code); } catch (java.io.IOException e) {}
         ByteBuffer image =
                 ByteBuffer.allocate(pool.size() * Long.BYTES + code.length).order(ByteOrder.LITTLE_ENDIAN);
         pool.forEach(image::putLong);
@@ -163,7 +149,8 @@ final class Routine {
         int start = instructions.size();
         List<Vector> results = straightCode.get();
         List<Instruction> added = instructions.subList(start, instructions.size());
-        List<Instruction> ordered = ListScheduler.schedule(added, results, Integer.getInteger("x.regs", width == Width.AVX512 ? 16 : 9));
+        // The other third of the registers is for what the code only reads.
+        List<Instruction> ordered = ListScheduler.schedule(added, results, scratch() * 2 / 3);
         added.clear();
         instructions.addAll(ordered);
     }

@@ -23,15 +23,15 @@ import java.util.function.IntFunction;
  * It runs for one vector at a time, and the {@link ListScheduler} overlaps a strip's iterations.
  */
 final class UnrolledLoop {
-    static final int STRIP = Integer.getInteger("x.strip", 16);
+    static final int STRIP = 16;
 
     /** Holds how many iterations an innermost counted loop has left. */
     static final Register LEFT = new Register(R8);
 
     /** Fewer would not repay the table of a {@link CounterHash}. */
-    private static final int FEWEST_ITERATIONS = 2 * STRIP;
+    private static final int FEWEST_ITERATIONS = 4 * STRIP;
 
-    private static final int MOST_NODES = Integer.getInteger("x.nodes", 48);
+    private static final int MOST_NODES = 48;
     private static final int LONGEST_RECURRENCE = 3;
 
     private final Routine code;
@@ -50,7 +50,7 @@ final class UnrolledLoop {
         phis = function.stage().phisOf(loop);
         phis.forEach(phi -> define(phi, values.only(phi.first())));
         for (Node node : nodes) {
-            if (CounterHash.matches(node) && !Boolean.getBoolean("x.nohash")) {
+            if (CounterHash.matches(node)) {
                 hashes.put(node, new CounterHash(code, node, values));
             }
         }

@@ -169,21 +169,17 @@ record VectorArithmetic(Routine code) {
         if (isWide()) {
             return code.binary(VPMULLQ, x, y);
         }
-        Vector crossed;
-        if (y.literal != null && Integer.getInteger("x.mul", 0) == 1) {
-            Vector halves = code.binary(VPMULLD, x, code.constant(Long.rotateLeft(y.literal, Integer.SIZE)));
-            return code.binary(VPADDQ, code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), code.binary(VPAND, halves, code.constant(-1L << 32))), shift(Operation.SHIFT_LEFT, halves, 32));
+        Vector ofLows = code.binary(VPMULUDQ, x, y);
+        if (y.literal == null) {
+            Vector crossed =
+                    code.binary(VPADDQ, code.binary(VPMULUDQ, highHalf(x), y), code.binary(VPMULUDQ, x, highHalf(y)));
+            return code.binary(VPADDQ, ofLows, shift(Operation.SHIFT_LEFT, crossed, Integer.SIZE));
         }
-        if (y.literal != null && Integer.getInteger("x.mul", 0) == 2) {
-            return code.binary(VPADDQ, code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), code.binary(VPMULLD, x, code.constant(y.literal << 32))), shift(Operation.SHIFT_LEFT, code.binary(VPMULUDQ, x, code.constant(y.literal >>> 32)), 32));
-        }
-        if (y.literal != null && Integer.getInteger("x.mul", 0) == 0) {
-            Vector halves = code.binary(VPMULLD, x, code.constant(Long.rotateLeft(y.literal, Integer.SIZE)));
-            crossed = code.binary(VPADDQ, highHalf(halves), halves);
-        } else {
-            crossed = code.binary(VPADDQ, code.binary(VPMULUDQ, highHalf(x), y), code.binary(VPMULUDQ, x, highHalf(y)));
-        }
-        return code.binary(VPADDQ, code.binary(VPMULUDQ, x, y), shift(Operation.SHIFT_LEFT, crossed, Integer.SIZE));
+        // With the factor's halves swapped, one instruction gives both crossed products, each in a half of the lane.
+        Vector crossed = code.binary(VPMULLD, x, code.constant(Long.rotateLeft(y.literal, Integer.SIZE)));
+        Vector upper = code.binary(VPAND, crossed, code.constant(-1L << Integer.SIZE));
+        return code.binary(
+                VPADDQ, code.binary(VPADDQ, ofLows, upper), shift(Operation.SHIFT_LEFT, crossed, Integer.SIZE));
     }
 
     Vector multiplyAdd(Vector x, Vector y, Vector addend) {

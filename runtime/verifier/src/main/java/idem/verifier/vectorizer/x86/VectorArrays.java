@@ -1,5 +1,6 @@
 package idem.verifier.vectorizer.x86;
 
+import idem.verifier.vectorizer.plan.Stage;
 import static idem.verifier.vectorizer.x86.Assembler.R8;
 import static idem.verifier.vectorizer.x86.Assembler.R9;
 import static idem.verifier.vectorizer.x86.Assembler.RAX;
@@ -53,19 +54,21 @@ final class VectorArrays {
     private final Assembler assembler;
     private final VectorArithmetic arithmetic;
     private final Layout layout;
+
+    /** Where that of each array is kept, and that of each contiguous access's first element. */
     private final Map<Node, Memory> addresses = new HashMap<>();
 
     /** Where a vector of indexes is taken apart. */
     private final Memory indexes;
 
     /** Saves the arrays' addresses, which must be the first thing that the function does. */
-    VectorArrays(Routine code, Layout layout, List<Node> arrays) {
+    VectorArrays(Routine code, Layout layout, Stage stage) {
         this.code = code;
         this.assembler = code.assembler;
         this.arithmetic = new VectorArithmetic(code);
         this.layout = layout;
         this.indexes = code.newSlot();
-        for (Node array : arrays) {
+        for (Node array : stage.arrays().keySet()) {
             int place = addresses.size();
             Operand argument = place < ARGUMENTS.length
                     ? new Register(ARGUMENTS[place])
@@ -77,6 +80,29 @@ final class VectorArrays {
                 assembler.general(General.STORE, RAX, slot);
             });
         }
+        stage.where(node -> node.is(Operation.LOAD_NEXT) || node.is(Operation.STORE_NEXT))
+                .forEach(this::saveFirstAddress);
+    }
+
+    private void saveFirstAddress(Node access) {
+        Memory slot = code.newSlot();
+        addresses.put(access, slot);
+        code.scalar(() -> {
+            loadAddress(access);
+            assembler.general(General.LOAD, RCX, Routine.word(layout.parameter(access.operand(1))));
+            assembler.general(General.LEA, RAX, new Memory(RAX, 0).indexed(RCX, bytesOf(access)));
+            assembler.general(General.STORE, RAX, slot);
+        });
+    }
+
+    /** Puts into RAX how many iterations come before a store's first aligned vector. That is fewer than there are lanes. */
+    void countUnaligned(Node store) {
+        code.scalar(() -> {
+            assembler.general(General.XOR, RAX, RAX);
+            assembler.general(General.SUB, RAX, Objects.requireNonNull(addresses.get(store)));
+            assembler.shiftRight(RAX, Integer.numberOfTrailingZeros(bytesOf(store)));
+            assembler.immediate(General.AND, new Register(RAX), code.width.lanes() - 1);
+        });
     }
 
     /** Loads a whole vector, {@code ahead} iterations past the current one. */
@@ -202,11 +228,8 @@ final class VectorArrays {
 
     /** Writes code that finds the address of a contiguous access. */
     private Memory next(Node access, int ahead) {
-        int bytes = bytesOf(access);
-        loadAddress(access);
-        assembler.general(General.LOAD, RCX, Routine.word(layout.parameter(access.operand(1))));
-        assembler.general(General.ADD, RCX, VectorLoop.ITERATION);
-        return new Memory(RAX, ahead * bytes).indexed(RCX, bytes);
+        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(access)));
+        return new Memory(RAX, ahead * bytesOf(access)).indexed(VectorLoop.ITERATION, bytesOf(access));
     }
 
     private void loadAddress(Node access) {

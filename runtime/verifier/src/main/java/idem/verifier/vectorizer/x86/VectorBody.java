@@ -115,8 +115,8 @@ final class VectorBody {
                         ? arrays.loadNext(node, ahead(vector))
                         : arrays.loadLast(node, function.laneNumbers(), present);
             default ->
-                new Conversions(code, stage, other -> valueOf(other).get(vector))
-                        .fuse(node)
+                new UniformDraws(code, stage, other -> valueOf(other).get(vector))
+                        .compute(node)
                         .orElseGet(() -> new VectorArithmetic(code)
                                 .compute(
                                         node,

@@ -45,14 +45,6 @@ public enum Width {
                 || jvm.getVMOption("UseFMA").getValue().equals("false")) {
             return Optional.empty();
         }
-        return Optional.of(level > 2 && bytes >= AVX512.bytes() && hasUsualExtensions() ? AVX512 : AVX2);
-    }
-
-    private static boolean hasUsualExtensions() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.anyMatch(line -> line.contains("avx512dq") && line.contains("avx512vl"));
-        } catch (IOException _) {
-            return false;
-        }
+        return Optional.of(level > 2 && bytes >= AVX512.bytes() && Processor.HAS_USUAL_AVX512 ? AVX512 : AVX2);
     }
 }
