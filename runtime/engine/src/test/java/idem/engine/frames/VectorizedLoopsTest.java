@@ -21,6 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VectorizedLoopsTest {
     private static final String WIDEST = "-XX:+TieredCompilation";
     private static final String AVX2 = "-XX:UseAVX=2";
+    private static final String NO_VECTORS = "-XX:MaxVectorSize=16";
+
+    /** Whichever processor this is, one of these is not what it would choose. */
+    private static final String WITH_SUBNORMALS = " -Didem.kernels.subnormals=true";
+
+    private static final String WITHOUT_SUBNORMALS = " -Didem.kernels.subnormals=false";
 
     @BeforeAll
     static void needsVectors() {
@@ -28,7 +34,7 @@ class VectorizedLoopsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {WIDEST, AVX2})
+    @ValueSource(strings = {WIDEST + WITHOUT_SUBNORMALS, AVX2 + WITH_SUBNORMALS})
     void randomLoopsGiveTheInterpretersBits(String width) throws Exception {
         assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "6000", "600")))
                 .as("loops that ran in vectors")
@@ -55,13 +61,24 @@ class VectorizedLoopsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {WIDEST, AVX2})
+    @ValueSource(strings = {WIDEST + WITH_SUBNORMALS, AVX2 + WITHOUT_SUBNORMALS})
     void soDoTheHardCases(String width) throws Exception {
         assertThat(run(width, HardLoops.class)).isEqualTo("done");
     }
 
+    @Test
+    void aSnapshotInTheMiddleOfALoopIsRestoredWithOtherVectors(@TempDir Path snapshots) throws Exception {
+        for (String width : List.of(WIDEST, AVX2, WIDEST)) {
+            var _ = run(width, LoopRelay.class, snapshots.toString(), "false");
+        }
+
+        assertThat(run(NO_VECTORS, LoopRelay.class, snapshots.toString(), "true").lines())
+                .as("the models of which each leg has run a part")
+                .contains("damagesOf10000", "damagesOf100", "european", "barrier", "pareto", "heston", "axpy");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"-XX:MaxVectorSize=16", OptimizingCompiler.OPTION_WITHOUT})
+    @ValueSource(strings = {NO_VECTORS, OptimizingCompiler.OPTION_WITHOUT})
     void otherJvmsRunTheLoopsAsTheyAre(String machine) throws Exception {
         assertThat(run(machine, LoopFuzzer.class, "0", "30")).isEqualTo("0");
     }
@@ -72,8 +89,9 @@ class VectorizedLoopsTest {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JvmSettings.OPTIONS);
         command.addAll(LoopFuzzer.OPTIONS);
+        command.addAll(List.of(machine.split(" ", -1)));
         command.addAll(List.of(
-                "-Xmx512m", "-Xlog:disable", machine, "-cp", System.getProperty("java.class.path"), main.getName()));
+                "-Xmx512m", "-Xlog:disable", "-cp", System.getProperty("java.class.path"), main.getName()));
         command.addAll(List.of(arguments));
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = jvm.inputReader().readAllAsString().strip();

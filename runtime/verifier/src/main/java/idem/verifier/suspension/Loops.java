@@ -162,8 +162,8 @@ final class Loops {
         if (back.getOpcode() != Opcodes.GOTO
                 || !(back.getPrevious() instanceof IincInsnNode step)
                 || !(Instructions.executable(code.get(loop.to())) instanceof VarInsnNode counter)
-                || !Boolean.getBoolean("x.any") && (counter.getOpcode() != Opcodes.ILOAD
-                || counter.var != step.var)) {
+                || counter.getOpcode() != Opcodes.ILOAD
+                || counter.var != step.var) {
             return false;
         }
         for (int at = loop.to(); at < loop.from() - 1; at++) {
@@ -171,7 +171,7 @@ final class Loops {
                 return false;
             }
         }
-        return Boolean.getBoolean("x.any") || hasExit(counter, step.incr, loop);
+        return hasExit(counter, step.incr, loop);
     }
 
     /** Follows the bound's expression, counting the operands above the counter, to the test that compares the two. */

@@ -134,7 +134,7 @@ final class Plan {
         return graph.staysInProgram(call)
                 ? Collections.disjoint(lengthy, graph.targets(call))
                 : (isArithmetic(call) && !SLOW_ARITHMETIC.contains(call.name))
-                        || (Boolean.getBoolean("x.any") && call.owner.endsWith("SplittableRandom")) || BRIEF_CALLS.contains(call.owner + '.' + call.name);
+                        || BRIEF_CALLS.contains(call.owner + '.' + call.name);
     }
 
     /** A static library method of primitives alone has no way to reach the program or a reference. */

@@ -1,5 +1,6 @@
 package idem.verifier.runtime.kernel;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import idem.verifier.vectorizer.driver.KernelWriter;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.plan.LoopPlan;
@@ -43,6 +44,8 @@ public final class Kernel {
     };
 
     private static final LongAdder ITERATIONS = new LongAdder();
+
+    private static final AtomicBoolean IS_COMPILING = new AtomicBoolean();
 
     private record Ready(MethodHandle code, int words, int fewestIterations) {}
 
@@ -125,6 +128,10 @@ public final class Kernel {
     private synchronized void request() {
         if (isRequested) {
             return;
+        } else if (!EAGER && IS_COMPILING.getAndSet(true)) {
+            // That may be the loop around this one, which would leave this with little to do.
+            work = 0;
+            return;
         }
         isRequested = true;
         if (EAGER) {
@@ -139,7 +146,15 @@ public final class Kernel {
                         .log(
                                 Level.WARNING,
                                 "a loop of " + host.getName() + " stays scalar, since compiling it failed: " + failure))
-                .start(this::compile);
+                .start(this::compileInTurn);
+    }
+
+    private void compileInTurn() {
+        try {
+            compile();
+        } finally {
+            IS_COMPILING.set(false);
+        }
     }
 
     /** A program could catch an exception, and so hide it from the test. */

@@ -24,7 +24,7 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     private static final int MOST_SCALAR_NODES = 700;
 
     /** How many times longer than the estimates assume a loop may well be, if its count is not in the code. */
-    private static final int UNKNOWN_COUNT_FACTOR = 128;
+    private static final int UNKNOWN_COUNT_FACTOR = 1024;
 
     public static LoopPlan of(LoopBody body, int lanes) {
         var costs = new Costs(lanes);

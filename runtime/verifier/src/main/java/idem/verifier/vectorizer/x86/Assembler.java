@@ -136,11 +136,6 @@ final class Assembler {
         int32(value);
     }
 
-    void shiftRight(int register, int bits) {
-        general(0xC1, 5, new Register(register));
-        bytes(bits);
-    }
-
     void multiply(int register, Operand operand, int factor) {
         general(0x69, register, operand);
         int32(factor);

@@ -95,16 +95,6 @@ final class VectorArrays {
         });
     }
 
-    /** Puts into RAX how many iterations come before a store's first aligned vector. That is fewer than there are lanes. */
-    void countUnaligned(Node store) {
-        code.scalar(() -> {
-            assembler.general(General.XOR, RAX, RAX);
-            assembler.general(General.SUB, RAX, Objects.requireNonNull(addresses.get(store)));
-            assembler.shiftRight(RAX, Integer.numberOfTrailingZeros(bytesOf(store)));
-            assembler.immediate(General.AND, new Register(RAX), code.width.lanes() - 1);
-        });
-    }
-
     /** Loads a whole vector, {@code ahead} iterations past the current one. */
     Vector loadNext(Node load, int ahead) {
         Opcode opcode = switch (load.elementType().getSort()) {

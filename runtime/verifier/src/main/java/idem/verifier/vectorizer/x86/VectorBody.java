@@ -163,6 +163,7 @@ final class VectorBody {
             assembler.general(General.SUB, VectorLoop.FUEL, RAX);
         });
         function.requireFuel(Layout.OVERDRAFT);
+        define(loop, entered);
         if (isInnermostCounted(loop) && UnrolledLoop.suits(stage, loop)) {
             writeUnrolled(loop, entered, variables, head);
             code.scalar(() -> {
@@ -171,7 +172,6 @@ final class VectorBody {
             });
         }
         code.bind(head);
-        define(loop, entered);
         writeIteration(loop, variables);
         code.scalar(() -> {
             assembler.immediate(General.SUB, left, 1);

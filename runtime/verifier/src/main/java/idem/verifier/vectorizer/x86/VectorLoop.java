@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-import java.util.Optional;
 import static idem.verifier.vectorizer.x86.Assembler.R9;
 import static idem.verifier.vectorizer.x86.Assembler.RAX;
 import static idem.verifier.vectorizer.x86.Assembler.RDX;
@@ -45,8 +44,6 @@ public final class VectorLoop {
     /** Longer code than this, in nodes times vectors, would not fit the processor's cache of decoded instructions. */
     private static final int MOST_INTERLEAVED = 2400;
 
-    private static final int MOST_NODES_TO_ALIGN = 16;
-
     private final Stage stage;
     private final Layout layout;
     private final Routine code;
@@ -75,7 +72,6 @@ public final class VectorLoop {
     public static MethodHandle compile(Stage stage, Layout layout, Width width) {
         var loop = new VectorLoop(stage, layout, width);
         loop.writeStart();
-        if (!Boolean.getBoolean("x.nopeel")) loop.storeWorthAligning().ifPresent(loop::writeUnaligned);
         loop.writeInterleaved(Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, MOST_VECTORS));
         loop.writeTail();
         return ExecutableMemory.link(
@@ -120,30 +116,6 @@ public final class VectorLoop {
                 .toList());
     }
 
-    /** A stage that does little but move elements spends most of its time on vectors that lie in two cache lines. */
-    private Optional<Node> storeWorthAligning() {
-        boolean isSimple = stage.nodes().size() <= MOST_NODES_TO_ALIGN
-                && stage.where(node -> node.isCarried() || node.isLoop()).isEmpty();
-        return isSimple ? stage.where(Node::isStore).stream().findFirst() : Optional.empty();
-    }
-
-    /** Takes the iterations that come before a store is aligned. */
-    private void writeUnaligned(Node store) {
-        Memory count = code.newSlot();
-        code.scalar(() -> {
-            assembler.immediate(General.CMP, new Register(COUNT), code.width.lanes());
-            assembler.jump(Jump.IF_LESS, tail);
-        });
-        arrays.countUnaligned(store);
-        code.scalar(() -> assembler.general(General.STORE, RAX, count));
-        firstLanes(count).write(tail);
-        code.scalar(() -> assembler.general(General.LOAD, ITERATION, count));
-    }
-
-    private VectorBody firstLanes(Memory count) {
-        return new VectorBody(this, 1, arithmetic.compare(VPCMPGTQ, code.read(count.broadcast()), laneNumbers));
-    }
-
     private void writeInterleaved(int vectors) {
         var head = new Label();
         var next = new Label();
@@ -169,7 +141,8 @@ public final class VectorLoop {
             assembler.general(General.SUB, RAX, ITERATION);
             assembler.general(General.STORE, RAX, left);
         });
-        writeBody(firstLanes(left),
+        writeBody(
+                new VectorBody(this, 1, arithmetic.compare(VPCMPGTQ, code.read(left.broadcast()), laneNumbers)),
                 stopped,
                 tail);
         code.scalar(() -> {
