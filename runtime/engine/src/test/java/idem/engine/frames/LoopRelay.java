@@ -1,11 +1,11 @@
 package idem.engine.frames;
 
-import idem.verifier.heap.StaticObjects;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.snapshot.Externals;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.snapshot.NoExternals;
+import idem.verifier.heap.StaticObjects;
 import idem.verifier.runtime.kernel.Kernel;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -50,14 +50,14 @@ final class LoopRelay {
         Object result;
         if (hasBegun) {
             System.out.println(model.getName());
-            Object frames = new ImageReader(statics, List.of(Files.readAllBytes(snapshot))).readGraph(Externals.NONE);
+            Object frames = new ImageReader(statics, List.of(Files.readAllBytes(snapshot))).readGraph(NoExternals.NONE);
             result = context.resume((Continuation) Objects.requireNonNull(frames), rewritten.resumePoints);
         } else {
             result = call(model);
         }
         if (context.suspending()) {
             var image = new ImageWriter(statics);
-            image.writeGraph(context.takeContinuation(), Externals.NONE);
+            image.writeGraph(context.takeContinuation(), NoExternals.NONE);
             Files.write(snapshot, image.finish().blob());
         } else {
             assertThat(result)

@@ -72,7 +72,8 @@ class VectorizedLoopsTest {
             var _ = run(width, LoopRelay.class, snapshots.toString(), "false");
         }
 
-        assertThat(run(NO_VECTORS, LoopRelay.class, snapshots.toString(), "true").lines())
+        assertThat(run(NO_VECTORS, LoopRelay.class, snapshots.toString(), "true")
+                        .lines())
                 .as("the models of which each leg has run a part")
                 .contains("damagesOf10000", "damagesOf100", "european", "barrier", "pareto", "heston", "axpy");
     }
@@ -90,8 +91,8 @@ class VectorizedLoopsTest {
         command.addAll(JvmSettings.OPTIONS);
         command.addAll(LoopFuzzer.OPTIONS);
         command.addAll(List.of(machine.split(" ", -1)));
-        command.addAll(List.of(
-                "-Xmx512m", "-Xlog:disable", "-cp", System.getProperty("java.class.path"), main.getName()));
+        command.addAll(
+                List.of("-Xmx512m", "-Xlog:disable", "-cp", System.getProperty("java.class.path"), main.getName()));
         command.addAll(List.of(arguments));
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = jvm.inputReader().readAllAsString().strip();

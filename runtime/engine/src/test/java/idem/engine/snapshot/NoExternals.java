@@ -1,7 +1,7 @@
 package idem.engine.snapshot;
 
 /** For graphs that hold nothing of the engine's. */
-enum NoExternals implements Externals {
+public enum NoExternals implements Externals {
     NONE;
 
     @Override

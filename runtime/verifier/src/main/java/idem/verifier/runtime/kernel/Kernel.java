@@ -1,6 +1,5 @@
 package idem.verifier.runtime.kernel;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import idem.verifier.vectorizer.driver.KernelWriter;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.plan.LoopPlan;
@@ -15,6 +14,7 @@ import java.lang.invoke.MethodType;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 

@@ -62,7 +62,8 @@ record Costs(int lanes) {
         double instructions = switch (node.operation()) {
             case ITERATION, RESULT, FROM_BITS, TO_BITS -> 0;
             case LOAD_NEXT, PHI -> 0.5;
-            case MULTIPLY -> isEmulated && node.kind() == Kind.LONG ? (node.operand(1).is(CONSTANT) ? 6 : 8) : 1;
+            case MULTIPLY ->
+                isEmulated && node.kind() == Kind.LONG ? (node.operand(1).is(CONSTANT) ? 6 : 8) : 1;
             case LONG_TO_DOUBLE -> isEmulated ? 4 : 1;
             case DOUBLE_TO_LONG -> isEmulated ? 16 : 7;
             case EQUAL, LESS, AT_MOST, SMALL_TO_DOUBLE, SHIFT_RIGHT -> 2;

@@ -57,7 +57,8 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
 
     /** {@return the cost by which to judge when compiling is due} It errs on the high side, since waiting loses more. */
     public int likelyMostCost() {
-        boolean hasUnknownCount = !body.where(node -> node.is(Operation.REPEAT) && !node.next().is(Operation.CONSTANT))
+        boolean hasUnknownCount = !body.where(
+                        node -> node.is(Operation.REPEAT) && !node.next().is(Operation.CONSTANT))
                 .isEmpty();
         return (int) (hasUnknownCount ? UNKNOWN_COUNT_FACTOR * cost : cost);
     }

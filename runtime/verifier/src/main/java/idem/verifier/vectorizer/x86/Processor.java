@@ -17,8 +17,8 @@ final class Processor {
      * AMD's Zen, which brought the instruction {@code clzero}, multiplies subnormals at full speed. Intel's processors take
      * over a hundred cycles. Results are the same either way, and tests set the property to run both kinds of code.
      */
-    static final boolean HAS_FAST_SUBNORMALS =
-            Boolean.parseBoolean(System.getProperty("idem.kernels.subnormals", String.valueOf(FLAGS.contains("clzero"))));
+    static final boolean HAS_FAST_SUBNORMALS = Boolean.parseBoolean(
+            System.getProperty("idem.kernels.subnormals", String.valueOf(FLAGS.contains("clzero"))));
 
     private Processor() {}
 

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-import java.util.function.Supplier;
 import static idem.verifier.vectorizer.x86.Assembler.K1;
 import static idem.verifier.vectorizer.x86.Assembler.R10;
 import static idem.verifier.vectorizer.x86.Assembler.R11;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * A native function that is being written, with any number of vectors. Its first argument points into a {@code long[]}, in

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-import static idem.verifier.vectorizer.x86.Opcode.VPMULLD;
 import static idem.verifier.vectorizer.x86.Opcode.ARITHMETIC_SHIFT;
 import static idem.verifier.vectorizer.x86.Opcode.LOGICAL_SHIFT;
 import static idem.verifier.vectorizer.x86.Opcode.VADDPD;
@@ -24,6 +23,7 @@ import static idem.verifier.vectorizer.x86.Opcode.VPCMPGTQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPERMD;
 import static idem.verifier.vectorizer.x86.Opcode.VPMOVM2Q;
 import static idem.verifier.vectorizer.x86.Opcode.VPMULDQ;
+import static idem.verifier.vectorizer.x86.Opcode.VPMULLD;
 import static idem.verifier.vectorizer.x86.Opcode.VPMULLQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPMULUDQ;
 import static idem.verifier.vectorizer.x86.Opcode.VPOR;

@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.x86;
 
-import idem.verifier.vectorizer.plan.Stage;
 import static idem.verifier.vectorizer.x86.Assembler.R8;
 import static idem.verifier.vectorizer.x86.Assembler.R9;
 import static idem.verifier.vectorizer.x86.Assembler.RAX;
@@ -27,6 +26,7 @@ import static idem.verifier.vectorizer.x86.Opcode.VPOR;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.Stage;
 import idem.verifier.vectorizer.x86.Assembler.General;
 import idem.verifier.vectorizer.x86.Assembler.Masking;
 import idem.verifier.vectorizer.x86.Instruction.Form;

@@ -186,8 +186,10 @@ final class VectorBody {
             loops.get(vector).jumpIfUnfit(entered.get(vector), unfit);
         }
         List<Map<Node, Operand>> slots = loops.stream().map(UnrolledLoop::write).toList();
-        variables.forEach((phi, places) ->
-                write(places, each(vector -> code.read(Objects.requireNonNull(slots.get(vector).get(phi))))));
+        variables.forEach((phi, places) -> write(
+                places,
+                each(vector ->
+                        code.read(Objects.requireNonNull(slots.get(vector).get(phi))))));
     }
 
     private VectorBody narrowedTo(int vector) {

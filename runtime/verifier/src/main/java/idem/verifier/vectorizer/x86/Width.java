@@ -2,12 +2,8 @@ package idem.verifier.vectorizer.x86;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import idem.verifier.OptimizingCompiler;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The sets of vector instructions that kernels are compiled for. */
 public enum Width {
