@@ -90,9 +90,9 @@ class VectorizedLoopsTest {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JvmSettings.OPTIONS);
         command.addAll(LoopFuzzer.OPTIONS);
+        command.addAll(List.of("-Xmx512m", "-Xlog:disable"));
         command.addAll(List.of(machine.split(" ", -1)));
-        command.addAll(
-                List.of("-Xmx512m", "-Xlog:disable", "-cp", System.getProperty("java.class.path"), main.getName()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
         command.addAll(List.of(arguments));
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = jvm.inputReader().readAllAsString().strip();
