@@ -88,6 +88,11 @@ public final class SendTable extends CursorPages implements Senders {
         writtenLocally.clear();
     }
 
+    /** Says whether the turn has written anything that {@link #endTurn} will pass on. */
+    public boolean hasWritten() {
+        return !writtenLocally.isEmpty() || !writtenRemotely.isEmpty();
+    }
+
     /** Passes on what the object has written in its turn. No entry may be open. */
     public void endTurn() {
         deliverLocally();

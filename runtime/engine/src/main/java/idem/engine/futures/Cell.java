@@ -141,6 +141,11 @@ public final class Cell extends NamedFuture<Object> {
         return end().words != null;
     }
 
+    /** Says whether anything in this shard is waiting for its value. */
+    public boolean isAwaited() {
+        return end().waiters != null;
+    }
+
     /** Returns the size of its value, or zero while that is not here. */
     public long valueBytes() {
         int[] reply = end().words;

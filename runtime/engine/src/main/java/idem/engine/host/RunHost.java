@@ -427,7 +427,7 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         shards.forEach(index -> runners.tell(index, shard -> {
-            if (!shard.isRunnable()) {
+            if (!shard.isRunnable() && !shard.hasDeferredObjects()) {
                 network.toCoordinator(shard.findings().toPacket());
             }
         }));

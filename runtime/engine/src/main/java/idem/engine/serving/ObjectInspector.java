@@ -54,7 +54,7 @@ public final class ObjectInspector {
         if (object.failure != null) {
             return new Stop(ObjectActivity.HALTED, object.failure.exception());
         }
-        if (object.queued) {
+        if (population.isReady(object)) {
             return new Stop(ObjectActivity.READY, "");
         }
         if (object.heldBy != null) {

@@ -58,6 +58,7 @@ public final class Population implements ChannelTable.Receivers {
     Thrown thrown = Thrown.NONE;
     Traces traces = Traces.NONE;
     private final ChildMemory childMemory;
+    private final RunAhead runAhead;
 
     public Population(
             LoadedProgram program,
@@ -76,6 +77,7 @@ public final class Population implements ChannelTable.Receivers {
         var parts = new PartImages(futures);
         var scale = new Scale(program.statics(), ObjectHeap::isExternal, object -> parts.partOf(object) != null);
         childMemory = new ChildMemory(scale, queueBytes);
+        runAhead = new RunAhead(queueBytes);
     }
 
     @Override
@@ -133,6 +135,15 @@ public final class Population implements ChannelTable.Receivers {
     /** Counts the objects that are waiting for a turn. */
     public int awake() {
         return turns.size();
+    }
+
+    /** Counts the objects that could run, but would only fill memory. They go on by a {@link #tick} at the latest. */
+    public int deferred() {
+        return runAhead.deferredObjects();
+    }
+
+    public void tick(long nowNs) {
+        runAhead.tick(nowNs);
     }
 
     /** Counts the objects that flow control is holding back. */
@@ -259,6 +270,15 @@ public final class Population implements ChannelTable.Receivers {
     /** Names the earliest future that the waiting objects' next requests carry, if that is known. */
     public @Nullable FutureName phase() {
         return turns.phase();
+    }
+
+    /** Says whether an object will have a turn without anything having to come for it. */
+    boolean isReady(ActiveObject object) {
+        return object.queued || runAhead.isDeferred(object);
+    }
+
+    RunAhead runAhead() {
+        return runAhead;
     }
 
     TurnQueue turns() {

@@ -1,5 +1,6 @@
 package idem.engine.serving;
 
+import idem.engine.futures.Cell;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.RequestFailedException;
@@ -53,6 +54,7 @@ public final class Server {
 
     private final Population population;
     private final TurnQueue turns;
+    private final RunAhead runAhead;
     private final ChannelTable channelTable;
     private final SendTable sends;
     private final Services services;
@@ -86,6 +88,7 @@ public final class Server {
         this.tasks = tasks;
         this.sliceOver = sliceOver;
         turns = population.turns();
+        runAhead = population.runAhead();
         channelTable = population.post();
         sends = population.sends();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
@@ -103,6 +106,8 @@ public final class Server {
         outOfTime = false;
         looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
+        turns.beginSlice();
+        long startNs = population.tracer().lookedNs();
         try {
             Activity.enter(services);
             while (!outOfTime) {
@@ -111,16 +116,32 @@ public final class Server {
                     break;
                 }
                 boolean wasHeld = object.heldBy != null;
+                if (turns.isFeeding()) {
+                    runAhead.beginFeeding();
+                }
                 services.enter(object);
                 sends.beginTurn(object, object.id);
                 turn(object);
-                sends.endTurn();
+                passOn();
                 population.endTurn(object, wasHeld);
                 lookIfClassMayChange(object);
             }
+            runAhead.worked(population.tracer().lookedNs() - startNs);
         } finally {
             strand.endSlice();
             Activity.enter(null);
+        }
+    }
+
+    /** Passes on what the turn has written. */
+    private void passOn() {
+        if (!turns.isFeeding() && sends.hasWritten()) {
+            runAhead.passedOn();
+        }
+        long queuedBytes = channelTable.queuedBytes();
+        sends.endTurn();
+        if (turns.isFeeding()) {
+            runAhead.fed(channelTable.queuedBytes() - queuedBytes);
         }
     }
 
@@ -231,11 +252,24 @@ public final class Server {
             // If nextSender has sent too much, the turn must go on, so that the object waits for credit too.
             return object.heldBy != null;
         }
+        Cell future = requireNonNull(inbox).startsWithRun() ? inbox.futureOfRun() : null;
+        if (future != null && inbox.enterPhase(future.number())) {
+            // Even one request of the new phase could have each of many receivers begin it.
+            return true;
+        }
+        if (future != null && turns.isFeeding() && isDeferred(object, future)) {
+            return object.heldBy != null;
+        }
         // An object that named this sender must be asked again after one request.
         boolean onlyOne = object.chosen != ActiveObject.NOT_CHOSEN;
         object.chosen = ActiveObject.NOT_CHOSEN;
-        serve(object, requireNonNull(inbox), onlyOne);
+        serve(object, inbox, onlyOne);
         return true;
+    }
+
+    private boolean isDeferred(ActiveObject object, Cell future) {
+        turns.enterPhase(future);
+        return future.isAwaited() && runAhead.defers(object, future, population.tracer().lookedNs());
     }
 
     private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {

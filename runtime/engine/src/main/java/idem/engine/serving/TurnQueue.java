@@ -1,5 +1,6 @@
 package idem.engine.serving;
 
+import idem.engine.futures.Cell;
 import idem.engine.channels.Inbox;
 import idem.engine.futures.FutureName;
 import java.util.ArrayDeque;
@@ -29,6 +30,9 @@ final class TurnQueue {
 
     /** Whether an object from {@link #turns} is having its turn. */
     private boolean isFeeding;
+
+    /** The future that the requests of such a turn last carried, in the latest slice. */
+    private @Nullable FutureName latestPhase;
 
     private int untilPrefetch;
 
@@ -76,6 +80,10 @@ final class TurnQueue {
         add(object);
     }
 
+    void beginSlice() {
+        latestPhase = null;
+    }
+
     /** Removes the object whose turn it is. */
     @Nullable
     ActiveObject beginTurn() {
@@ -94,6 +102,18 @@ final class TurnQueue {
         return object;
     }
 
+    /** Says whether the turn that is under way is that of an object which was not fed. */
+    boolean isFeeding() {
+        return isFeeding;
+    }
+
+    /** Hears that such an object is serving requests which carry this future. */
+    void enterPhase(Cell future) {
+        if (latestPhase == null || latestPhase.number() != future.number() || latestPhase.caller() != future.caller()) {
+            latestPhase = future.name();
+        }
+    }
+
     void endTurn() {
         isFeeding = false;
     }
@@ -107,7 +127,9 @@ final class TurnQueue {
     @Nullable
     FutureName phase() {
         FutureName ofTurns = earliest(turns.descendingIterator(), earliest(turns.iterator(), null));
-        return fed.isEmpty() ? ofTurns : earliest(fed.iterator(), ofTurns);
+        FutureName ofAll = fed.isEmpty() ? ofTurns : earliest(fed.iterator(), ofTurns);
+        // Only first inboxes are asked, and a merge's futures may all be in the others.
+        return ofAll == null ? latestPhase : ofAll;
     }
 
     /** Reads what the next few turns will begin with. The processor overlaps the cache misses of a loop that does little else. */

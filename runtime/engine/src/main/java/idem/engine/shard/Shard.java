@@ -206,11 +206,14 @@ public final class Shard {
 
     public void tick() {
         parts.links.tick();
+        if (hasDeferredObjects()) {
+            parts.population.tick(parts.nowNs());
+        }
     }
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.hasTimers();
+        return parts.links.hasTimers() || parts.results.hasTimers() || hasDeferredObjects();
     }
 
     public boolean isCheckpointDue() {
@@ -303,6 +306,11 @@ public final class Shard {
         return parts.hasAwakeObjects();
     }
 
+    /** Says whether any of its objects will go on by a {@link #tick}, if nothing wakes them sooner. */
+    public boolean hasDeferredObjects() {
+        return parts.population.deferred() > 0;
+    }
+
     public boolean isRunnable() {
         return parts.hasAwakeObjects() || parts.tasks.size() > 0;
     }
@@ -328,7 +336,7 @@ public final class Shard {
     }
 
     public boolean isIdle() {
-        return !isRunnable() && parts.results.beingSaved() == 0;
+        return !isRunnable() && !hasDeferredObjects() && parts.results.beingSaved() == 0;
     }
 
     /** Returns a count that grows whenever anything happens. */
