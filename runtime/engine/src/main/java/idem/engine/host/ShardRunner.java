@@ -457,9 +457,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         if (work == Work.OBJECTS) {
             throttle.stopWaiting();
         }
-        long heldBytes = running.queuedBytes() + running.backlogBytes();
         took(running, running.run(work));
-        workers.freed(heldBytes - running.queuedBytes() - running.backlogBytes());
         if (work == Work.OBJECTS) {
             fillBatches(running);
         }

@@ -35,11 +35,6 @@ public final class ShardScheduler {
     /** A shard that has nothing to replay would otherwise keep the favour, and its idle turns could starve the others. */
     private static final long FAVOUR_LAPSES_NS = 5_000_000_000L;
 
-    /** A turn that frees a byte in this time is charged so many times less, so that queues are drained before more are filled. */
-    private static final int DRAINING_NS_PER_BYTE = 16;
-
-    private static final int DRAINING_WEIGHT = 16;
-
     private final Threads workers;
     private final LongSupplier nanoClock;
     private final Queue<Turn> waiting = new PriorityQueue<>();
@@ -163,7 +158,6 @@ public final class ShardScheduler {
         private final AtomicLong favouredNs = new AtomicLong();
         private volatile long favouredSinceNs;
         private int turnsGiven;
-        private long freedBytes;
         private Purpose purpose = Purpose.OBJECTS;
         private volatile boolean queuedForTasks;
 
@@ -244,14 +238,7 @@ public final class ShardScheduler {
                     };
         }
 
-        /** Hears by how much the running turn has shrunk its shard's queues and logs. */
-        public void freed(long bytes) {
-            freedBytes += bytes;
-        }
-
-        private long priceOf(long startNs, long ranNs) {
-            long tookNs = freedBytes * DRAINING_NS_PER_BYTE > ranNs ? ranNs / DRAINING_WEIGHT : ranNs;
-            freedBytes = 0;
+        private long priceOf(long startNs, long tookNs) {
             if (favouredNs.get() == REPLAY_NS) {
                 favouredSinceNs = startNs;
             }
