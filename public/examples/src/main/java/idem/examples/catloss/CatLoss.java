@@ -20,7 +20,7 @@ public final class CatLoss implements Program {
                 settings,
                 lookahead,
                 (sampler, claimant) -> lookahead.lag() == 0
-                        ? new SampledPolicy(sampler, claimant)
+                        ? new BatchingPolicy(sampler, claimant)
                         : new LaggingPolicy(sampler, claimant, lookahead, false));
     }
 

@@ -1,17 +1,16 @@
 package idem.examples.catloss;
 
 import idem.api.Future;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Samples a period's assessments together as the period ends, in a loop that can run in vectors, and then claims. It keeps
- * no array from one period to the next, so checkpoints find it small.
+ * Samples each damage as it is assessed, and claims at the end of the period. It waits for the index only then, and so
+ * can be two periods ahead of the slowest policy instead of one.
  */
 final class SampledPolicy implements Policy {
     private final Sampler sampler;
     private final Claimant claimant;
-    private @Nullable Assessments period;
-    private int lastCount;
+    private final Damages unclaimed = new Damages();
+    private Future<Double> periodIndex = Future.of(1.0);
 
     SampledPolicy(Sampler sampler, Claimant claimant) {
         this.sampler = sampler;
@@ -20,20 +19,17 @@ final class SampledPolicy implements Policy {
 
     @Override
     public void assess(int event, int year, double intensity, Future<Double> index) {
-        if (period == null) {
-            period = new Assessments(index, lastCount);
-        }
-        period.add(event, year, intensity);
+        periodIndex = index;
+        unclaimed.add(event, year, sampler.damage(event, intensity));
     }
 
     @Override
     public void endPeriod(int nextEvent) {
-        if (period != null) {
-            period.sample(sampler);
-            period.claim(claimant);
-            lastCount = period.count();
-            period = null;
+        double index = periodIndex.get();
+        for (int i = 0; i < unclaimed.count(); i++) {
+            claimant.claim(unclaimed.event(i), unclaimed.year(i), index, unclaimed.share(i));
         }
+        unclaimed.clear();
         claimant.endPeriod(nextEvent);
     }
 }

@@ -1,6 +1,5 @@
 package idem.engine.serving;
 
-import idem.engine.futures.Cell;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.RequestFailedException;
@@ -18,6 +17,7 @@ import idem.engine.channels.OpenRun;
 import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
+import idem.engine.futures.Cell;
 import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskRunner;
 import idem.verifier.heap.RawFields;
@@ -269,7 +269,8 @@ public final class Server {
 
     private boolean isDeferred(ActiveObject object, Cell future) {
         turns.enterPhase(future);
-        return future.isAwaited() && runAhead.defers(object, future, population.tracer().lookedNs());
+        return future.isAwaited()
+                && runAhead.defers(object, future, population.tracer().lookedNs());
     }
 
     private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {

@@ -96,7 +96,9 @@ public final class StallFinder {
     }
 
     private @Nullable WaitForEdge obstacleOf(@Nullable ActiveObject object, long asker) {
-        if (object == null || population.isReady(object) || population.futures().borrowed().holdsBlanks(object.id)) {
+        if (object == null
+                || population.isReady(object)
+                || population.futures().borrowed().holdsBlanks(object.id)) {
             return null;
         }
         if (object.heldBy != null) {

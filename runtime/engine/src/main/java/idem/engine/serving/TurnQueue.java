@@ -1,7 +1,7 @@
 package idem.engine.serving;
 
-import idem.engine.futures.Cell;
 import idem.engine.channels.Inbox;
+import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import java.util.ArrayDeque;
 import java.util.Iterator;

@@ -128,7 +128,10 @@ final class Checkpointer {
 
         var census = new TerminationCounts(
                 slices.activity(),
-                parts.population.awake() + parts.population.deferred() + parts.tasks.size() + parts.results.beingSaved(),
+                parts.population.awake()
+                        + parts.population.deferred()
+                        + parts.tasks.size()
+                        + parts.results.beingSaved(),
                 parts.population.held(),
                 parts.sends.imbalance() + parts.post.imbalance(),
                 parts.results.published(),
