@@ -15,7 +15,7 @@ record Lookahead(int periods, int lag) {
     private static final int SAMPLES_PER_LAG_PERIOD = 100;
 
     /** With fewer, sampling an assessment costs less than keeping it in memory and in checkpoints does. */
-    private static final int LEAST_SAMPLES = 1_000;
+    private static final int LEAST_SAMPLES = 500;
 
     private static final int BURSTS_PER_LAG = 12;
 

@@ -70,7 +70,7 @@ class RunAheadTest {
         Future<Long> factor();
     }
 
-    /** The future takes many slices, and needs no spreader. */
+    /** The future takes several turns, and needs no spreader. */
     public static final class SlowFuture implements Program {
         public interface Oracle {
             Future<Long> factor();
@@ -79,10 +79,11 @@ class RunAheadTest {
         @Override
         public void wire(Wiring wiring) {
             Publisher results = wiring.publisher("filled");
+            var clock = wiring.create("clock", TasksTest.Paced.Clock.class, Future::of);
             Oracle oracle = wiring.create("oracle", Oracle.class, () -> {
                 long sum = 0;
-                for (long left = 50_000_000; left > 0; left--) {
-                    sum = 31 * sum + left;
+                for (int trip = 0; trip < 10; trip++) {
+                    sum += clock.tick(trip).get();
                 }
                 results.publish("filled", "");
                 return Future.of(sum);
