@@ -2,10 +2,12 @@ package idem.verifier;
 
 import idem.api.InvalidInputException;
 import idem.verifier.input.UnreadableInputError;
+import idem.verifier.outcome.Trace;
 import idem.verifier.program.Stacks;
 import idem.verifier.refusal.RefusedException;
 import idem.verifier.runtime.Identities;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -112,7 +114,9 @@ final class Confinement {
                         ? " failed (" + firstLine(cause) + "); the jar may be damaged, so build it again"
                         : " threw " + firstLine(cause) + where;
         };
-        return new BadProgramException(phase + problem, cause);
+        boolean isThrownByProgram =
+                !where.isEmpty() && !(cause instanceof VirtualMachineError || cause instanceof LinkageError);
+        return new BadProgramException(phase + problem, cause, isThrownByProgram ? Trace.linesOf(cause) : List.of());
     }
 
     private static String firstLine(Throwable thrown) {

@@ -69,7 +69,8 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Supplier<Input
                 Runtime.version().toString(),
                 Build.describe(),
                 inputHashes.get().byName(),
-                inputHashes.get().settings());
+                inputHashes.get().settings(),
+                inputHashes.get().entry());
     }
 
     SubmittedRun submitTo(ClusterClient client, UUID identity, RunOptions booking, PrintWriter err) {
@@ -90,7 +91,14 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Supplier<Input
         String known = booking.key().isEmpty()
                 ? identity.toString()
                 : client.numbered(id).identity();
-        return new SubmittedRun(client, id, known, name, () -> Optional.of(inputHashes.get()), startNs);
+        return new SubmittedRun(
+                client,
+                id,
+                known,
+                name,
+                () -> Optional.of(inputHashes.get()),
+                startNs,
+                known.equals(identity.toString()));
     }
 
     private static String describe(UploadProgress upload) {

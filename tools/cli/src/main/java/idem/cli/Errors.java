@@ -62,6 +62,9 @@ final class Errors {
         }
         CommandException error = explain(cause);
         say(err, String.valueOf(error.getMessage()));
+        if (cause instanceof BadProgramException bad) {
+            bad.trace().forEach(line -> err.println("  " + Table.printable(line)));
+        }
         if (json) {
             Json answer = JsonOption.withAdded(
                     new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()),

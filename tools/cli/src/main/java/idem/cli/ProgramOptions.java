@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cli.manifest.InputHasher;
 import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.HashCache;
 import idem.cluster.client.ResultsInput;
 import idem.cluster.ledger.InputHashes;
 import idem.engine.run.SavedResult;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -66,9 +68,15 @@ final class ProgramOptions {
     /** The folder is listed once, so that the wiring and the manifest have the same files. */
     private @Nullable RandomAccessInput listed;
 
-    private @Nullable RandomAccessInput withResults;
+    /** Stands in for the listed files in a submission. */
+    private @Nullable RandomAccessInput toSubmit;
+
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
+
+    /** The full name for {@code --program}, once a check has found it. */
+    private volatile String chosenClass = "";
+
     private final CompletableFuture<Originals> passedCode = new CompletableFuture<>();
 
     /** Returns these options as they could be typed again. */
@@ -93,6 +101,7 @@ final class ProgramOptions {
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
         ProgramSource source = source();
+        chosenClass = entry == null ? "" : source.entryClass();
         var _ = source.passedCode().thenAccept(passedCode::complete);
         CheckedProgram checked = Verifier.check(source, settings.isEmpty() ? files() : overlay());
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
@@ -117,13 +126,19 @@ final class ProgramOptions {
     /** Describes the input. Every check, earlier or later, is given just those bytes. */
     InputHashes inputHashes() {
         Map<String, String> ofFiles = startHashing().join();
-        return settings.isEmpty()
-                ? new InputHashes(ofFiles)
-                : new InputHashes(
-                        overlay().hashes(ofFiles),
-                        settings.entrySet().stream()
-                                .map(setting -> setting.getKey() + "=" + setting.getValue())
-                                .toList());
+        return new InputHashes(
+                settings.isEmpty() ? new TreeMap<>(ofFiles) : overlay().hashes(ofFiles),
+                settings.entrySet().stream()
+                        .map(setting -> setting.getKey() + "=" + setting.getValue())
+                        .toList(),
+                chosenClass);
+    }
+
+    /** Takes {@link InputHashes#entry} for {@code --program}, unless that was given. */
+    void chooseByDefault(String recorded) {
+        if (entry == null && !recorded.isEmpty() && Examples.named(program).isEmpty()) {
+            entry = recorded;
+        }
     }
 
     /** Takes the settings of {@link InputHashes#settings} for {@code --set}, unless that was given. */
@@ -135,7 +150,14 @@ final class ProgramOptions {
 
     /** Adds a run's results to the input's files. It must come before the check. */
     synchronized void addResults(ClusterClient client, List<SavedResult> results) {
-        withResults = new ResultsInput(client, results, input == null ? MemoryInput.EMPTY : listed());
+        toSubmit = new ResultsInput(client, results, input == null ? MemoryInput.EMPTY : files());
+    }
+
+    /** Spares the hashing of contents that the cache knows. It must come first. */
+    synchronized void use(HashCache cache) {
+        if (input != null) {
+            toSubmit = cache.attachTo(listed());
+        }
     }
 
     PrintWriter stderr() {
@@ -178,7 +200,7 @@ final class ProgramOptions {
     }
 
     private synchronized RandomAccessInput files() {
-        return withResults != null ? withResults : listed();
+        return toSubmit != null ? toSubmit : listed();
     }
 
     private synchronized RandomAccessInput listed() {

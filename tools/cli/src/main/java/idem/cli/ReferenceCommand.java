@@ -6,6 +6,7 @@ import idem.cli.manifest.ResultHashes;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +54,7 @@ final class ReferenceCommand extends Subcommand {
         out.finish();
         manifest.save(() -> new Manifest(null, candidate.provenance(), hashes.byName(), Account.of(outcome)));
         fast.reportIn(json);
-        return new Summary(program.name(), outcome, hashes.byName().size(), 0, seconds)
+        return new Summary(program.name(), outcome, hashes.byName().size(), 0, OptionalDouble.of(seconds))
                 .print(stderr(), json, out.folder().toString());
     }
 

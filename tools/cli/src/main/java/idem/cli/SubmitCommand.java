@@ -2,12 +2,14 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.HashCache;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +67,12 @@ final class SubmitCommand extends Subcommand {
             throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
         }
         RunOptions booking = options.booking();
+        HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
+        program.use(hashes);
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
-                return submit(Candidate.toSubmit(program), booking, client);
+                return submit(Candidate.toSubmit(program), booking, client, hashes);
             }
         }
         // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
@@ -78,7 +82,7 @@ final class SubmitCommand extends Subcommand {
                     client.sendAhead(program.passedCode());
                     return true;
                 })) {
-            return submit(check.join(), booking, client);
+            return submit(check.join(), booking, client, hashes);
         } finally {
             program.passedCode().cancel(false);
         }
@@ -99,7 +103,8 @@ final class SubmitCommand extends Subcommand {
         return client.results(run.id());
     }
 
-    private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {
+    private int submit(Candidate candidate, RunOptions booking, ClusterClient client, HashCache hashes)
+            throws IOException {
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
@@ -116,6 +121,7 @@ final class SubmitCommand extends Subcommand {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
             lastWords.replace("run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`");
             submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
+            save(hashes);
             json.nameRun(run.id(), run.identity());
             boolean isRetry = !run.identity().equals(identity.toString());
             String news = candidate.name() + " is run " + run.id() + (isRetry ? ", which had that key already" : "");
@@ -128,6 +134,17 @@ final class SubmitCommand extends Subcommand {
             }
             stderr().println(news);
             return run.followAndReport(out, manifest, json, stderr());
+        }
+    }
+
+    /** A folder that can't be written is no reason to fail a run. */
+    private void save(HashCache hashes) {
+        try {
+            if (Files.isWritable(cluster.folder())) {
+                hashes.save();
+            }
+        } catch (IOException e) {
+            Errors.warn(stderr(), Errors.describe(e) + ", so the next submission will hash this input again");
         }
     }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ final class SubmittedRun {
     private final String name;
     private final Supplier<Optional<InputHashes>> inputHashes;
     private final long startNs;
+    private final boolean isNew;
     private final List<SavedResult> saved = new ArrayList<>();
     private final AtomicBoolean hasWarned = new AtomicBoolean();
     private long endNs;
@@ -44,16 +46,18 @@ final class SubmittedRun {
             String identity,
             String name,
             Supplier<Optional<InputHashes>> inputHashes,
-            long startNs) {
+            long startNs,
+            boolean isNew) {
         this.client = client;
         this.id = id;
         this.identity = identity;
         this.name = name;
         this.inputHashes = inputHashes;
         this.startNs = startNs;
+        this.isNew = isNew;
     }
 
-    /** Takes up a run that another process has submitted. Its time counts from now. */
+    /** Takes up a run that another process has submitted. */
     static SubmittedRun found(ClusterClient client, RunStatus run) {
         return new SubmittedRun(
                 client,
@@ -61,7 +65,8 @@ final class SubmittedRun {
                 run.identity(),
                 run.origin().name(),
                 () -> client.fetchUnlessGone(run.origin().inputs()).map(StoredBlobs::inputHashes),
-                System.nanoTime());
+                System.nanoTime(),
+                false);
     }
 
     /** Has {@link #follow} throw if the run is not over so long after this began to wait. */
@@ -138,7 +143,16 @@ final class SubmittedRun {
         if (outcome == null) {
             throw CommandException.runFailed("run " + id + " was cancelled" + kept);
         }
-        return new Summary(name, outcome, status.results(), status.recoveries(), (endNs - startNs) / 1e9);
+        return new Summary(name, outcome, status.results(), status.recoveries(), seconds());
+    }
+
+    /** Returns the time until the last result. Of a run that began earlier, only its trace knows that, if it still has one. */
+    private OptionalDouble seconds() {
+        return isNew
+                ? OptionalDouble.of((endNs - startNs) / 1e9)
+                : client.trace(id).results().stream()
+                        .mapToDouble(result -> result.offeredUs() / 1e6)
+                        .max();
     }
 
     private void throwIfOverdue(String state) {

@@ -7,9 +7,10 @@ import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalDouble;
 
 /** How a run ended, reported in the same words by the reference and by a cluster. */
-record Summary(String name, Outcome outcome, int results, int recoveries, double seconds) {
+record Summary(String name, Outcome outcome, int results, int recoveries, OptionalDouble seconds) {
     /** Prints any failures and then the summary, and returns the exit code. A run that refused its input before any result throws, as its wiring would have. */
     int print(PrintWriter err, JsonOption json, String resultsAt) {
         Optional<String> refusal = outcome.failures().stream()
@@ -24,20 +25,20 @@ record Summary(String name, Outcome outcome, int results, int recoveries, double
         json.print(
                 String.format(
                         Locale.ROOT,
-                        "%s %s (results in %s: %,d, objects: %,d, requests: %,d, %s%.2f s)%nreceipt %s",
+                        "%s %s (results in %s: %,d, objects: %,d, requests: %,d%s%s)%nreceipt %s",
                         name,
                         outcome.succeeded() ? "is done" : "failed",
                         resultsAt,
                         results,
                         outcome.objects(),
                         outcome.requests(),
-                        recoveries == 0 ? "" : "recoveries: " + recoveries + ", ",
-                        seconds,
+                        recoveries == 0 ? "" : ", recoveries: " + recoveries,
+                        seconds.isEmpty() ? "" : String.format(Locale.ROOT, ", %.2f s", seconds.getAsDouble()),
                         outcome.receipt()),
                 Ending.withThrown(
                         new Json()
                                 .put("succeeded", outcome.succeeded())
-                                .put("seconds", seconds)
+                                .put("seconds", seconds.isEmpty() ? null : seconds.getAsDouble())
                                 .put("objects", outcome.objects())
                                 .put("requests", outcome.requests())
                                 .put("requests_by_method", outcome.requestsByMethod())

@@ -94,6 +94,7 @@ final class VerifyCommand extends Subcommand {
         // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
         List<String> settings = recorded.provenance().settings();
         program.setByDefault(settings);
+        program.chooseByDefault(recorded.provenance().entry());
         InputHashes given = program.inputHashes();
         // A manifest of an earlier release names no settings.
         if (!settings.isEmpty() && !Set.copyOf(settings).equals(Set.copyOf(given.settings()))) {

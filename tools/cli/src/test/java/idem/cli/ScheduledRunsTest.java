@@ -8,10 +8,14 @@ import idem.cluster.node.NodeSettings;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.samples.BadRate;
 import idem.samples.Bases;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -71,15 +75,72 @@ class ScheduledRunsTest {
 
     @Test
     void aKeyTellsApartTwoProgramsThatUseTheSameClasses() throws Exception {
-        Path jar = folder.resolve("model.jar");
-        Path classes = Path.of(
-                Bases.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-        Jars.pack(classes, "idem/samples/Bases", jar);
+        Path jar = jarOf(Bases.class);
         idem(0, "submit", jar, "--program", Bases.Gross.class.getName(), "--key", "tonight");
 
         Invocation other = idem(2, "submit", jar, "--program", Bases.Net.class.getName(), "--key", "tonight");
 
         assertThat(other.err()).contains("another program");
+    }
+
+    @Test
+    void verifyTakesTheChosenProgramFromTheManifest() throws Exception {
+        Path jar = jarOf(Bases.class);
+        Path out = folder.resolve("out");
+        idem(0, "submit", jar, "--program", "Net", "--detach");
+        idem(0, "wait", "--out", out);
+
+        assertThat(Files.readAllLines(folder.resolve("out.manifest"))).contains("entry " + Bases.Net.class.getName());
+        assertThat(Invocation.of("verify", jar, "--out", out).out()).startsWith("identical");
+        assertThat(Invocation.of("verify", jar, "--out", out, "--program", "Gross")
+                        .exitCode())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aWiringsThrowComesWithItsStackAndCause() throws Exception {
+        assertThat(idem(2, "submit", jarOf(BadRate.class)).err())
+                .containsSubsequence(
+                        "threw java.lang.IllegalStateException: no rate at BadRate.java:",
+                        "\n    at idem.samples.BadRate.rate(BadRate.java:",
+                        "\n    at idem.samples.BadRate.wire(BadRate.java:",
+                        "\n  caused by java.lang.NumberFormatException")
+                .doesNotContain("idem.verifier");
+    }
+
+    @Test
+    void waitTellsTheRunsTimeHoweverLongItWaited() {
+        idem(0, "submit", "hello", "--detach", "--key", "once");
+
+        String first = idem(0, "wait").out();
+
+        assertThat(first).containsPattern(", \\d{1,2}\\.\\d\\d s\\)");
+        assertThat(idem(0, "wait").out()).isEqualTo(first);
+        assertThat(idem(0, "submit", "hello", "--key", "once", "--json").out())
+                .isEqualTo(idem(0, "wait", "--json").out());
+    }
+
+    @Test
+    void aLargeFileThatChangesButKeepsItsSizeAndTimeIsSeenToChange() throws IOException {
+        Path input = Files.createDirectory(folder.resolve("in"));
+        Path claims = input.resolve("claims.csv");
+        String rows = "region,date,note,loss\n" + ("north,2027-01-08," + "x".repeat(1000) + ",1\n").repeat(9_500);
+        List<String> reports = new ArrayList<>();
+        for (String loss : List.of("1", "1", "2")) {
+            Files.writeString(claims, rows + "south,2027-01-08,," + loss);
+            Files.setLastModifiedTime(claims, FileTime.fromMillis(0));
+            Path out = folder.resolve("out-" + reports.size());
+
+            reports.add(
+                    idem(0, "submit", "rollup", "--input", input, "--out", out).err());
+
+            assertThat(folder.resolve("cluster/input-hashes")).exists();
+            assertThat(Invocation.of("verify", "rollup", "--input", input, "--out", out)
+                            .out())
+                    .startsWith("identical");
+        }
+        assertThat(reports.get(1)).contains("the cluster had the other 9");
+        assertThat(reports.get(2)).contains("the cluster had the other 8");
     }
 
     @Test
@@ -130,6 +191,14 @@ class ScheduledRunsTest {
         assertThat(idem(2, "results", "--out", out).err())
                 .contains(results.getLast().getFileName() + " is not a result of this run");
         assertThat(results.getLast()).hasBinaryContent(altered);
+    }
+
+    private Path jarOf(Class<?> sample) throws IOException, URISyntaxException {
+        Path jar = folder.resolve("model.jar");
+        Path classes = Path.of(
+                sample.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Jars.pack(classes, sample.getName().replace('.', '/'), jar);
+        return jar;
     }
 
     private Invocation idem(int exitCode, Object... words) {

@@ -56,6 +56,12 @@ class SameTraceTest {
     }
 
     @Test
+    void onlyTheTraceOfABadIndexHasItsNumbers() {
+        assertThat(reportOfBoth(ShortTable.class).lines().filter(line -> line.contains("length")))
+                .containsExactly("    java.lang.ArrayIndexOutOfBoundsException: Index 39 out of bounds for length 39");
+    }
+
+    @Test
     void aRequestThatWasSuspendedUnderOthersKeepsItsNumber() {
         assertThat(reportOfBoth(Nested.class))
                 .contains(
@@ -153,6 +159,19 @@ class SameTraceTest {
                 return (int) (share * rate(table, year, depth - 1, share, gap)) + gap.length();
             }
             return Integer.parseInt(table.loss(year).get() == 31 ? gap : "7");
+        }
+    }
+
+    public static final class ShortTable implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            int[] rates = new int[39];
+            Loss table = wiring.create("table", Loss.class, Future::of);
+            Loss curve = wiring.create(
+                    "curve",
+                    Loss.class,
+                    year -> Future.of(rates[table.loss(year).get()]));
+            wiring.create("portfolio", Runner.class, () -> Years.total(curve)).run();
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,6 +48,10 @@ final class InputUpload {
             this.start = start;
             this.size = size;
             this.stored = stored;
+        }
+
+        Optional<FingerprintedFile.Chunk> fingerprinted() {
+            return file instanceof FingerprintedFile whole ? Optional.of(whole.chunkAt(start)) : Optional.empty();
         }
     }
 
@@ -133,19 +138,31 @@ final class InputUpload {
 
     private void store(Chunk chunk) {
         try {
-            CompletableFuture<BlobClient.Stored> put = blobs.putUnlessHeld(chunk.file.read(chunk.start, chunk.size));
-            try {
-                BlobClient.Stored stored = put.get();
-                noteStored(chunk, stored);
-                // Or one slow disk would leave ever more chunks in the heap.
-                stored.released().get();
-            } finally {
-                put.cancel(true);
+            Optional<String> known = chunk.fingerprinted().flatMap(FingerprintedFile.Chunk::knownSha256);
+            Optional<BlobClient.Stored> held =
+                    known.isPresent() ? blobs.findHeld(known.get(), chunk.size).get() : Optional.empty();
+            if (held.isPresent()) {
+                noteStored(chunk, held.get());
+            } else {
+                put(chunk);
             }
         } catch (ExecutionException e) {
             fail(Objects.requireNonNullElse(e.getCause(), e));
         } catch (InterruptedException | RuntimeException | Error e) {
             fail(e);
+        }
+    }
+
+    private void put(Chunk chunk) throws ExecutionException, InterruptedException {
+        CompletableFuture<BlobClient.Stored> put = blobs.putUnlessHeld(chunk.file.read(chunk.start, chunk.size));
+        try {
+            BlobClient.Stored stored = put.get();
+            chunk.fingerprinted().ifPresent(part -> part.remember(stored.blob().sha256()));
+            noteStored(chunk, stored);
+            // Or one slow disk would leave ever more chunks in the heap.
+            stored.released().get();
+        } finally {
+            put.cancel(true);
         }
     }
 

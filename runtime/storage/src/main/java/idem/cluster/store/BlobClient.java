@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -58,13 +59,15 @@ public final class BlobClient implements AutoCloseable {
      */
     public CompletableFuture<Stored> putUnlessHeld(byte[] bytes) {
         Content content = Content.of(new RetentionClass.Durable(), bytes);
-        return operations.start(store -> store.when(findCopies(content), found -> {
-            if (disks.policy().quorum().isMetBy(found.holders())) {
-                store.result.complete(new Stored(found, false, CompletableFuture.completedFuture(null)));
-            } else {
-                send(store, content);
-            }
-        }));
+        return operations.start(store -> store.when(
+                findCopies(content.sha256(), bytes.length),
+                found -> ifOnQuorum(found).ifPresentOrElse(store.result::complete, () -> send(store, content))));
+    }
+
+    /** Does the first half of {@link #putUnlessHeld}, which needs no bytes. It yields nothing if they must be sent. */
+    public CompletableFuture<Optional<Stored>> findHeld(String sha256, int size) {
+        return operations.start(
+                find -> find.when(findCopies(sha256, size), found -> find.result.complete(ifOnQuorum(found))));
     }
 
     /** Keeps blobs that are not yet named from being collected for another while, if their holders can be reached. */
@@ -97,10 +100,12 @@ public final class BlobClient implements AutoCloseable {
         operations.close();
     }
 
-    private CompletableFuture<BlobRef> findCopies(Content content) {
-        var blob = new BlobRef(content.sha256(), content.bytes().length, List.of());
+    private CompletableFuture<BlobRef> findCopies(String sha256, int size) {
+        var blob = new BlobRef(sha256, size, List.of());
         CompletableFuture<BlobRef> found = CompletableFuture.completedFuture(blob);
-        for (Disk disk : disks.policy().target(content.shelf()).additions(List.of(), disks.ringFor(blob.sha256()))) {
+        for (Disk disk : disks.policy()
+                .target(new RetentionClass.Durable())
+                .additions(List.of(), disks.ringFor(blob.sha256()))) {
             CompletableFuture<List<String>> held = disks.loop()
                     .limit(new Holders(disks).ask(disk, List.of(blob), READ_WITHIN), HOLD_TIMEOUT)
                     .exceptionally(_ -> List.of());
@@ -108,6 +113,12 @@ public final class BlobClient implements AutoCloseable {
                     held, (known, hashes) -> hashes.isEmpty() ? known : known.alsoOn(List.of(disk.id())));
         }
         return found;
+    }
+
+    private Optional<Stored> ifOnQuorum(BlobRef found) {
+        return disks.policy().quorum().isMetBy(found.holders())
+                ? Optional.of(new Stored(found, false, CompletableFuture.completedFuture(null)))
+                : Optional.empty();
     }
 
     private void send(Operation<Stored> store, Content content) {

@@ -51,7 +51,7 @@ public record Trace(
             String text = sections.isEmpty() ? heading : Exceptions.describePassively(link.thrown());
             List<String> frames = Backtraces.framesOf(link.thrown());
             List<String> shown = withoutTailOf(enclosing, frames, framesLeft);
-            sections.add(new Section(link.role() + shorten(text), shown));
+            sections.add(new Section(link.role() + shorten(text + Exceptions.badIndexOf(link.thrown())), shown));
             framesLeft = Math.max(1, framesLeft - shown.size());
             enclosing = frames;
             if (via.isEmpty() && link.thrown() instanceof RequestFailedException failed) {

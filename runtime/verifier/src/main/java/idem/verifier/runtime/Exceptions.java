@@ -89,6 +89,12 @@ public final class Exceptions {
         return Identities.classOf(thrown).getName() + (message == null || message.equals("") ? "" : ": " + message);
     }
 
+    /** {@return the index and the length, after a colon, if the JVM threw this for an array} Only a trace may show them. */
+    public static String badIndexOf(Throwable thrown) {
+        String message = thrown.getClass() == ArrayIndexOutOfBoundsException.class ? thrown.getMessage() : null;
+        return message != null && message.startsWith("Index ") ? ": " + message : "";
+    }
+
     /** {@return a line of program code as reports give it, or the empty string if it is unknown} */
     public static String location(String file, int line) {
         return line > 0 && line != UNKNOWN_LINE ? file + ":" + line : "";

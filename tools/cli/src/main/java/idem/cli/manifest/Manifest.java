@@ -40,7 +40,8 @@ public record Manifest(
                         origin.jdk(),
                         origin.build(),
                         inputs.byName(),
-                        inputs.settings()),
+                        inputs.settings(),
+                        inputs.entry()),
                 results,
                 outcome == null ? null : Account.of(outcome));
     }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
 //   idem BUILD                               the rest of the line of `idem --version`; format 1 lacks it
+//   entry CLASS                              only after `--program`
 //   set KEY=VALUE                            for each `--set`, in order
 //   input SHA256 NAME                        for each input file
 //   result SHA256 NAME                       for each result
@@ -59,6 +60,9 @@ public final class ManifestText {
         lines.add("program " + from.jarSha256() + " " + from.codeSha256() + " " + escape(from.name()));
         lines.add("jdk " + escape(from.jdk()));
         lines.add("idem " + escape(from.build().replaceFirst("^" + IDEM, "")));
+        if (!from.entry().isEmpty()) {
+            lines.add("entry " + escape(from.entry()));
+        }
         from.settings().forEach(setting -> lines.add("set " + escape(setting)));
         from.inputs().forEach((name, hash) -> lines.add("input " + hash + " " + escape(name)));
         manifest.results().forEach((name, hash) -> lines.add("result " + hash + " " + escape(name)));
@@ -106,9 +110,10 @@ public final class ManifestText {
         String[] program = take("program", 3);
         String jdk = take("jdk", 1)[0];
         String build = version.equals(WITHOUT_BUILD) ? "" : IDEM + take("idem", 1)[0];
+        String entry = isNext("entry") ? take("entry", 1)[0] : "";
         List<String> settings = settings();
         Provenance provenance =
-                new Provenance(program[2], program[0], program[1], jdk, build, hashes("input"), settings);
+                new Provenance(program[2], program[0], program[1], jdk, build, hashes("input"), settings, entry);
         Manifest manifest = new Manifest(identity, provenance, hashes("result"), isNext("receipt") ? account() : null);
         if (!lines.subList(read, lines.size()).equals(List.of("end"))) {
             throw invalid(read + 1, "expected the last line, \"end\"");

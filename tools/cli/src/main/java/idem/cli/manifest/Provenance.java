@@ -12,6 +12,7 @@ import java.util.TreeMap;
  * @param build the line of {@code idem --version}, or empty if the manifest is too old to have it
  * @param inputs the SHA-256 of each input file, by its name
  * @param settings those of {@code --set}, each as {@code KEY=VALUE}, which are part of the file {@code settings.csv} among the inputs
+ * @param entry the class that {@code --program} chose, or empty
  */
 public record Provenance(
         String name,
@@ -20,7 +21,8 @@ public record Provenance(
         String jdk,
         String build,
         Map<String, String> inputs,
-        List<String> settings) {
+        List<String> settings,
+        String entry) {
     public Provenance {
         inputs = new TreeMap<>(inputs);
     }

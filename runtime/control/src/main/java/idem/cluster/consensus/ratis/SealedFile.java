@@ -40,7 +40,7 @@ public final class SealedFile {
         return isSealed(Files.readAllBytes(file));
     }
 
-    static byte[] seal(byte[] content) {
+    public static byte[] seal(byte[] content) {
         return ByteBuffer.allocate(Integer.BYTES + content.length)
                 .putInt(checksum(content))
                 .put(content)
