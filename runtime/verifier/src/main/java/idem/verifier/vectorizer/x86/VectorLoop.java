@@ -64,7 +64,7 @@ public final class VectorLoop {
         code = new Routine(width);
         assembler = code.assembler;
         arithmetic = new VectorArithmetic(code);
-        arrays = new VectorArrays(code, layout, List.copyOf(stage.arrays().keySet()));
+        arrays = new VectorArrays(code, layout, stage);
         laneNumbers = code.constant(LongStream.range(0, width.lanes()).boxed().toList());
     }
 
