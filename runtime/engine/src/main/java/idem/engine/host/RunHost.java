@@ -168,7 +168,7 @@ public final class RunHost implements AutoCloseable {
 
     /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
     public void spillTo(SpillDisk disk) {
-        backlog.spillTo(disk);
+        backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
     }
 
     public BlobRef plan() {
@@ -451,7 +451,7 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return (backlog.isHalfFull() || backlog.areLogsLong(() -> runners.replayBytes(ownership.nodeCount() - 1)))
+        return (backlog.isHalfFull() || backlog.areLogsLong())
                 && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 

@@ -52,6 +52,7 @@ final class UncommittedBytes {
 
     private volatile UncommittedBudget node = new UncommittedBudget();
     private volatile @Nullable SpillDisk disk;
+    private volatile LongSupplier replayBytes = () -> 0;
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
     private int committed;
@@ -139,7 +140,9 @@ final class UncommittedBytes {
         others.add(this);
     }
 
-    void spillTo(SpillDisk spillDisk) {
+    /** @param replay gives the most that any one node would have to take in, if this node's shards went elsewhere */
+    void spillTo(SpillDisk spillDisk, LongSupplier replay) {
+        replayBytes = replay;
         disk = spillDisk;
     }
 
@@ -148,21 +151,21 @@ final class UncommittedBytes {
     SpillDisk diskIfNeeded() {
         SpillDisk own = disk;
         long held = heldBytes();
-        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !own.hasRoom()) {
+        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !own.hasRoom() || isReplayLarge() || reservedBytes.get() > limitBytes) {
             return null;
         }
         // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from waiting.
         return own.isCached() || held > roomBytes() / 4 * 3 ? own : null;
     }
 
-    /**
-     * Says whether an epoch should commit soon for the sake of logs that are not in the heap.
-     *
-     * @param replayBytes the most that any one node would have to take in, if this node's shards went elsewhere
-     */
-    boolean areLogsLong(LongSupplier replayBytes) {
+    /** Says whether an epoch should commit soon for the sake of logs that are not in the heap. */
+    boolean areLogsLong() {
         SpillDisk own = disk;
-        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
+        return own != null && (own.isHalfFull() || isReplayLarge());
+    }
+
+    private boolean isReplayLarge() {
+        return replayBytes.getAsLong() > limitBytes / 2;
     }
 
     void leave() {

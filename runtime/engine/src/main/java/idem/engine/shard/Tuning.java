@@ -29,7 +29,7 @@ public record Tuning(
         boolean auditsIdleObjects,
         Paging paging) {
     /** Making a file costs little beside writing this much to it. */
-    private static final long AMPLE_SPILL_BYTES = 16 << 20;
+    private static final long AMPLE_SPILL_BYTES = 4 << 20;
 
     public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
         this(sliceNs, 0, pollQuantum, queueBytes, roundTrips, false, false, Paging.on(1));
@@ -59,7 +59,7 @@ public record Tuning(
 
     /** Returns by how much a shard's logs must grow before it spills them again. */
     public long leastSpillBytes() {
-        return Math.min(queueBytes / 2, AMPLE_SPILL_BYTES);
+        return Math.min(queueBytes / 4, AMPLE_SPILL_BYTES);
     }
 
     /** Returns how long one shard may keep others waiting that share its worker. */
