@@ -328,15 +328,16 @@ public final class Links {
 
     /**
      * Moves the full pages that have been sent to the disk, if the logs have grown by {@code leastBytes} since it last did.
-     * They leave the heap in a later task of the {@code shardThread}. If the disk refuses them, they stay until a commit.
+     * They leave the heap in a later task of the {@code shardThread}. If the disk refuses them, they stay until a commit,
+     * as does any batch of over {@code mostBatchBytes}.
      */
-    public void spill(SpillDisk disk, long leastBytes, Executor shardThread) {
+    public void spill(SpillDisk disk, long leastBytes, long mostBatchBytes, Executor shardThread) {
         if (bytesSinceSpill < leastBytes) {
             return;
         }
         bytesSinceSpill = 0;
         List<Log.Extent> extents = new ArrayList<>();
-        outgoing.values().forEach(link -> link.takeCold(extents));
+        outgoing.values().forEach(link -> link.takeCold(mostBatchBytes, extents));
         if (!extents.isEmpty()) {
             var _ = Spill.write(disk, extents)
                     .thenRun(() -> shardThread.execute(() -> {

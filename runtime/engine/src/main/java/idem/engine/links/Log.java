@@ -47,6 +47,7 @@ final class Log extends ByteWriter {
     final class Extent {
         private @Nullable Page page;
         private int usedBytes;
+        private int largestBatchBytes;
         private @Nullable Spill spill;
         private int placeInSpill;
 
@@ -84,8 +85,12 @@ final class Log extends ByteWriter {
             return new SharedBytes(content, from, length, null);
         }
 
-        private boolean isBeingRead() {
-            return page != null && page.readers.get() > 0;
+        /**
+         * A page that the network or a queue still reads would stay in the heap, uncounted. And a large value overruns any credit,
+         * so only the room that it takes here holds its sender back.
+         */
+        private boolean mayGo(long mostBatchBytes) {
+            return requireNonNull(page).readers.get() == 0 && largestBatchBytes <= mostBatchBytes;
         }
 
         private void drop() {
@@ -145,16 +150,16 @@ final class Log extends ByteWriter {
     Logged cut(List<FutureName> unsettled) {
         var batch = new Logged(hot.getLast(), start, size(), unsettled);
         batch.extent.usedBytes = end;
+        batch.extent.largestBatchBytes = Math.max(batch.extent.largestBatchBytes, batch.length);
         start = end;
         return batch;
     }
 
-    /**
-     * Adds the full pages before that of the {@code firstUnsent} batch, if there is one. No page is added twice. It stops at one
-     * that the network or a queue still reads, since that would stay in the heap, and no longer be counted.
-     */
-    void takeCold(@Nullable Logged firstUnsent, List<Extent> extents) {
-        while (hot.size() > 1 && !hot.getFirst().isBeingRead() && (firstUnsent == null || isBefore(hot.getFirst(), firstUnsent))) {
+    /** Adds the full pages before that of the {@code firstUnsent} batch, if there is one, up to one that must stay. None is added twice. */
+    void takeCold(@Nullable Logged firstUnsent, long mostBatchBytes, List<Extent> extents) {
+        while (hot.size() > 1
+                && hot.getFirst().mayGo(mostBatchBytes)
+                && (firstUnsent == null || isBefore(hot.getFirst(), firstUnsent))) {
             cold.addLast(hot.removeFirst());
             extents.add(cold.getLast());
         }

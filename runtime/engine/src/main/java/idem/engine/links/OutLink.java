@@ -221,8 +221,8 @@ final class OutLink {
     }
 
     /** Adds the full pages that only a replay would read, unless they have been added before. */
-    void takeCold(List<Log.Extent> extents) {
-        bytes.takeCold(sent < end() ? at(sent) : null, extents);
+    void takeCold(long mostBatchBytes, List<Log.Extent> extents) {
+        bytes.takeCold(sent < end() ? at(sent) : null, mostBatchBytes, extents);
     }
 
     void close() {

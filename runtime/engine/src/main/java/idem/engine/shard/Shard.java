@@ -362,7 +362,7 @@ public final class Shard {
 
     /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file. */
     public void spill(SpillDisk disk) {
-        parts.links.spill(disk, tuning().leastSpillBytes(), parts.driver::post);
+        parts.links.spill(disk, tuning().leastSpillBytes(), tuning().largeBatchBytes(), parts.driver::post);
     }
 
     /** Says how much its senders would send it again if it were lost or moved. Any thread may read it. */

@@ -59,7 +59,12 @@ public record Tuning(
 
     /** Returns by how much a shard's logs must grow before it spills them again. */
     public long leastSpillBytes() {
-        return Math.min(queueBytes / 4, AMPLE_SPILL_BYTES);
+        return Math.min(largeBatchBytes(), AMPLE_SPILL_BYTES);
+    }
+
+    /** Returns the size beyond which a few batches are more than any receiver has invited. */
+    public long largeBatchBytes() {
+        return queueBytes / 4;
     }
 
     /** Returns how long one shard may keep others waiting that share its worker. */
