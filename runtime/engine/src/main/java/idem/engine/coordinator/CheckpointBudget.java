@@ -1,6 +1,7 @@
 package idem.engine.coordinator;
 
 import idem.engine.protocol.Report;
+
 /**
  * Limits how much of a run goes on checkpoints that are dear. They take a tenth of it at most, until losses make more of them
  * pay. See journal/spilling-the-logs.md.
@@ -37,7 +38,9 @@ final class CheckpointBudget {
 
     /** Estimates the time on a core that one shard's checkpoint took, on all nodes together. */
     static long costNs(Report.Checkpoint checkpoint) {
-        return Math.min(COST_PER_SNAPSHOT * checkpoint.usage().snapshotNs(), MOST_COST_NS_PER_BYTE * checkpoint.layer().bytes());
+        return Math.min(
+                COST_PER_SNAPSHOT * checkpoint.usage().snapshotNs(),
+                MOST_COST_NS_PER_BYTE * checkpoint.layer().bytes());
     }
 
     /** Hears for how long an epoch's checkpoints took all the cores of the node that had most. */

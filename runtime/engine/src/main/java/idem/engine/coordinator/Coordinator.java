@@ -301,7 +301,11 @@ public final class Coordinator {
     }
 
     private void scheduleAfter(OpenEpoch complete) {
-        scheduler.completed(nanoClock.getAsLong(), complete.longestSnapshotNs(), complete.costNs(pool.coresByNode()), complete.busyShares(pool.coresByNode()).getMax());
+        scheduler.completed(
+                nanoClock.getAsLong(),
+                complete.longestSnapshotNs(),
+                complete.costNs(pool.coresByNode()),
+                complete.busyShares(pool.coresByNode()).getMax());
     }
 
     private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {

@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.function.ToDoubleFunction;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -173,7 +173,8 @@ final class OpenEpoch {
                 busy.getAverage());
     }
 
-    private DoubleSummaryStatistics perCore(Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Checkpoint> measure) {
+    private DoubleSummaryStatistics perCore(
+            Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Checkpoint> measure) {
         Map<Integer, Double> shares = new HashMap<>();
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
             int node = course.shards().get(checkpoint.shard()).owner().node();

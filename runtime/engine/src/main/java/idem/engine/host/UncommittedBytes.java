@@ -151,10 +151,15 @@ final class UncommittedBytes {
     SpillDisk diskIfNeeded() {
         SpillDisk own = disk;
         long held = heldBytes();
-        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !own.hasRoom() || isReplayLarge() || reservedBytes.get() > limitBytes) {
+        if (own == null
+                || held <= limitBytes / SPILL_DIVISOR / node.count()
+                || !own.hasRoom()
+                || isReplayLarge()
+                || reservedBytes.get() > limitBytes) {
             return null;
         }
-        // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from waiting.
+        // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from
+        // waiting.
         return own.isCached() || held > roomBytes() / 4 * 3 ? own : null;
     }
 

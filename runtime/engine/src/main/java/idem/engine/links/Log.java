@@ -207,7 +207,10 @@ final class Log extends ByteWriter {
 
     /** The usual page would stay largely empty after a value of over a quarter of it, and be most of a short log. */
     private boolean wouldWasteAPage(int more) {
-        return more > (pageBytes + spilledBytes < Pages.LARGEST_BYTES ? LARGE_BYTES : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
+        return more
+                > (pageBytes + spilledBytes < Pages.LARGEST_BYTES
+                        ? LARGE_BYTES
+                        : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
     }
 
     /** A batch that is being sent again may be in a cold page, and so before every hot one. */

@@ -154,7 +154,8 @@ final class DataFolder implements AutoCloseable {
     }
 
     SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
-        return new SpillFolder(root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, PageCache::hasRoom, writer, nanoClock);
+        return new SpillFolder(
+                root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, PageCache::hasRoom, writer, nanoClock);
     }
 
     ResultIndex openIndex() throws IOException {

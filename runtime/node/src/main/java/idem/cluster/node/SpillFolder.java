@@ -1,7 +1,5 @@
 package idem.cluster.node;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,7 +18,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,13 @@ final class SpillFolder {
     private long onDiskBytes;
 
     /** Deletes what an earlier process left. The {@code writer} must run its tasks one at a time, in order. */
-    SpillFolder(Path folder, long mostBytes, LongSupplier freeDiskBytes, BooleanSupplier cacheHasRoom, Executor writer, LongSupplier nanoClock) {
+    SpillFolder(
+            Path folder,
+            long mostBytes,
+            LongSupplier freeDiskBytes,
+            BooleanSupplier cacheHasRoom,
+            Executor writer,
+            LongSupplier nanoClock) {
         this.folder = folder;
         this.mostBytes = mostBytes;
         this.freeDiskBytes = freeDiskBytes;

@@ -109,8 +109,10 @@ class SpillFolderTest {
     @Test
     void theCacheHasRoomUntilShortlyBeforeTheKernelWouldWrite() {
         String limit = "nr_dirty_background_threshold 1000";
-        assertThat(PageCache.hasRoom(List.of("nr_dirty 700", "nr_dirty_threshold 2000", limit))).isTrue();
-        assertThat(PageCache.hasRoom(List.of("nr_dirty 800", "nr_dirty_threshold 2000", limit))).isFalse();
+        assertThat(PageCache.hasRoom(List.of("nr_dirty 700", "nr_dirty_threshold 2000", limit)))
+                .isTrue();
+        assertThat(PageCache.hasRoom(List.of("nr_dirty 800", "nr_dirty_threshold 2000", limit)))
+                .isFalse();
         assertThat(PageCache.hasRoom(List.of())).isFalse();
     }
 
