@@ -1,14 +1,10 @@
 package idem.engine.placement;
 
-import static idem.engine.placement.PlacementProblem.NOWHERE;
-
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Splits the time that shards take into three factors, which change at different rates:
@@ -20,14 +16,11 @@ import java.util.stream.Stream;
  * Work comes in bursts, so weights have a long memory. But what one of a shard's steps costs is steady, so a node whose
  * steps cost more than they did has slowed down, and that shows at once. Only the product of weight and slowness can be
  * seen, so the two could drift apart without limit. To anchor them, a slowness that lasts passes into the weights.
- *
- * <p>So the shards of a node that was slow from the start seem heavy, until some of them move and cost far less elsewhere. That node
- * is then a <em>straggler</em>, whose slowness is remembered for minutes.
+ * That hides a node that was always slow, which {@link Stragglers} finds.
  */
 final class LoadEstimator {
     private static final double WEIGHT_MEMORY_NS = 20e9;
     private static final double SLOWNESS_MEMORY_NS = 1.5e9;
-    private static final double STRAGGLER_MEMORY_NS = 300e9;
 
     /** A run that stalls is not light, so its pace is believed to fall only this far from one sample to the next. */
     private static final double PACE_KEPT = 0.7;
@@ -40,6 +33,9 @@ final class LoadEstimator {
 
     private static final double MOST_LASTING_SLOWNESS = 16;
 
+    /** Leaves a straggler only the shards that no other node has room for. */
+    private static final double STRAGGLER_SLOWNESS = 1000;
+
     /** A node that has just come has compiled nothing, so it gets little work until it shows what it can do. */
     private static final double COLD_SLOWNESS = 2;
 
@@ -48,24 +44,26 @@ final class LoadEstimator {
 
     private final History[] histories;
     private final Map<Integer, Double> slownessByNode = new HashMap<>();
-    /** The least slowness of each straggler. */
-    private final Map<Integer, Double> handicapByNode = new HashMap<>();
-
+    private final Stragglers stragglers = new Stragglers();
     private double pace;
     private double lendableCores;
     /** The part of the pace that does not go on taking in packets. */
     private double servingPace;
 
     /** What one node reported at one time. */
-    record Sample(int node, List<ShardLoad> loads) {}
+    record Sample(int node, List<ShardLoad> loads) {
+        double cores() {
+            return loads.stream()
+                    .mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs())
+                    .sum();
+        }
+    }
 
     /** Sums that fade. {@code progress} is the run's pace over the same times. */
     private static final class History {
         double busyNs;
         double steps;
         double progress;
-        /** The node on which all of this was measured, if there is one. */
-        int onlyNode = NOWHERE;
 
         double weight() {
             return progress == 0 ? 1 : Math.max(LEAST_WEIGHT, busyNs / progress);
@@ -98,7 +96,15 @@ final class LoadEstimator {
     }
 
     double slownessOf(int node) {
-        return Math.max(slownessByNode.getOrDefault(node, COLD_SLOWNESS), handicapByNode.getOrDefault(node, 0.0));
+        return isStraggler(node) ? STRAGGLER_SLOWNESS : recentSlownessOf(node);
+    }
+
+    boolean isStraggler(int node) {
+        return stragglers.contains(node);
+    }
+
+    private double recentSlownessOf(int node) {
+        return slownessByNode.getOrDefault(node, COLD_SLOWNESS);
     }
 
     /** Takes a node to be of the usual speed, unless it has shown otherwise. */
@@ -108,9 +114,7 @@ final class LoadEstimator {
 
     /** Takes the samples of {@code elapsedNs}, from enough nodes to compare them. */
     void measure(List<Sample> samples, long elapsedNs) {
-        handicapByNode.replaceAll((_, handicap) -> handicap * Math.exp((double) -elapsedNs / STRAGGLER_MEMORY_NS));
-        handicapByNode.values().removeIf(handicap -> handicap < 1);
-        findStragglers(samples);
+        stragglers.measure(samples, elapsedNs);
         Map<Integer, Double> seen = slownessIn(samples);
         for (Sample sample : samples) {
             // A node without work shows nothing, and would never get any again if it stayed slow.
@@ -118,12 +122,12 @@ final class LoadEstimator {
             double memoryNs = SLOWNESS_MEMORY_NS
                     * (seen.containsKey(sample.node)
                             ? 1
-                            : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
+                            : MOST_SLOWNESS * Math.pow(excess(recentSlownessOf(sample.node)), 4));
             double target =
-                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
+                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, recentSlownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
-            slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+            slownessByNode.put(sample.node, target + (recentSlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
         double receivingNs = 0;
@@ -143,12 +147,11 @@ final class LoadEstimator {
         lendableCores = Math.max(lendableNs / (double) elapsedNs, PACE_KEPT * lendableCores);
         for (Sample sample : samples) {
             double slowness = seen.getOrDefault(sample.node, 1.0);
-            double blamed = Math.max(Math.sqrt(slowness * excess(slowness)), handicapByNode.getOrDefault(sample.node, 0.0));
+            double blamed = Math.sqrt(slowness * excess(slowness));
             for (ShardLoad load : sample.loads) {
                 History history = histories[load.shard()];
                 double kept = Math.exp((double) -load.elapsedNs() / WEIGHT_MEMORY_NS);
 
-                history.onlyNode = history.progress == 0 || history.onlyNode == sample.node ? sample.node : NOWHERE;
                 history.busyNs = kept * history.busyNs + (double) load.busyNs() / blamed;
                 history.steps = kept * history.steps + (double) load.steps();
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
@@ -156,36 +159,8 @@ final class LoadEstimator {
         }
     }
 
-    /** Compares what shards' steps cost before and after their first moves. */
-    private void findStragglers(List<Sample> samples) {
-        Map<Integer, List<Double>> gainsByOrigin = new HashMap<>();
-        List<Double> otherGains = new ArrayList<>();
-        for (Sample sample : samples) {
-            for (ShardLoad load : sample.loads) {
-                History history = histories[load.shard()];
-                if (history.steps > 0 && load.steps() > 0 && load.busyNs() > 0) {
-                    List<Double> gains = history.onlyNode == sample.node || history.onlyNode == NOWHERE
-                            ? otherGains
-                            : gainsByOrigin.computeIfAbsent(history.onlyNode, _ -> new ArrayList<>());
-                    gains.add(history.busyNs / history.steps * (double) load.steps() / (double) load.busyNs());
-                }
-            }
-        }
-        if (gainsByOrigin.isEmpty()) {
-            return;
-        }
-        double commonGain = median(otherGains);
-        gainsByOrigin.forEach((node, gains) -> {
-            double handicap = Math.min(median(gains) / commonGain, MOST_LASTING_SLOWNESS);
-            if (handicap >= MOST_SLOWNESS && handicapByNode.putIfAbsent(node, handicap) == null) {
-                Stream.of(histories)
-                        .filter(history -> history.onlyNode == node)
-                        .forEach(history -> history.busyNs /= handicap);
-            }
-        });
-    }
-
-    private static double median(Collection<Double> values) {
+    /** Returns 1 if there are no values. */
+    static double median(Collection<Double> values) {
         return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(1.0);
     }
 
@@ -197,10 +172,9 @@ final class LoadEstimator {
     private Map<Integer, Double> slownessIn(List<Sample> samples) {
         Map<Integer, Double> seen = new HashMap<>();
         for (Sample sample : samples) {
-            double used = 0;
+            double used = sample.cores();
             double usual = 0;
             for (ShardLoad load : sample.loads) {
-                used += (double) load.busyNs() / (double) load.elapsedNs();
                 usual += histories[load.shard()].usualNs(load) / (double) load.elapsedNs();
             }
             if (used >= LEAST_EVIDENCE && usual > 0) {

@@ -30,8 +30,9 @@ final class Placer {
     static final int COLD = 4;
     private static final int OVER_QUOTA = 8;
     static final int UNPREPARED = 16;
-    private static final int NO_ROOM = 32;
-    static final int OWN_NODE = 64;
+    static final int STRAGGLER = 32;
+    private static final int NO_ROOM = 64;
+    static final int OWN_NODE = 128;
 
     /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
     private static final int MOST_SHARDS_WEIGHED = 100_000;

@@ -260,6 +260,7 @@ public final class Rebalancer {
                             + (node == owners[shard] ? Placer.OWN_NODE : 0)
                             + (taken.get(node) ? Placer.TAKEN : 0)
                             + (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
+                            + (loads.isStraggler(node) ? Placer.STRAGGLER : 0)
                             + (warm.get(node) ? 0 : Placer.COLD);
         });
     }
