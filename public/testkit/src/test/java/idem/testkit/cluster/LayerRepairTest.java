@@ -58,6 +58,30 @@ class LayerRepairTest {
         scene.await("the collection", 20, () -> world.copiesOf(layer.sha256()) == 0);
     }
 
+    /** An overloaded cluster may take longer to miss a machine than the next ones take to go. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void afterOneLossALayerOutlivesHoldersThatAllGoBeforeAnyIsMissed(long seed) {
+        var scene = new Scene(Periods.on(12, 300), 14, seed);
+        World world = scene.world;
+        scene.await("a layer that no voter holds", 120, () -> offTheVoters(scene).isPresent());
+        BlobRef layer = offTheVoters(scene).orElseThrow();
+        List<Server> holders = holdersOf(world, layer);
+        world.servers.forEach(server -> server.disk.refusingLayers = true);
+
+        destroy(world, world.history.ledger().layers().stream()
+                .flatMap(other -> holdersOf(world, other).stream())
+                .filter(server -> !holders.contains(server) && !scene.voters().contains(server))
+                .findFirst()
+                .orElseThrow());
+        scene.pass(4);
+        holders.forEach(holder -> destroy(world, holder));
+
+        assertThat(world.copiesOf(layer.sha256())).isPositive();
+        world.servers.forEach(server -> server.disk.refusingLayers = false);
+        scene.finish();
+    }
+
     private static Optional<BlobRef> offTheVoters(Scene scene) {
         return scene.world.history.ledger().layers().stream()
                 .filter(layer -> holdersOf(scene.world, layer).stream().noneMatch(scene.voters()::contains))

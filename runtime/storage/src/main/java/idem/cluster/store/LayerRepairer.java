@@ -37,8 +37,8 @@ final class LayerRepairer {
     private final Map<String, Set<Integer>> copying = new HashMap<>();
 
     private Set<String> fallbackLayers = Set.of();
-    /** Whether several holders have gone since the layers were written. */
-    private boolean underChurn;
+    /** Whether a holder has gone since the layers were written. */
+    private boolean afterLoss;
 
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
@@ -60,13 +60,10 @@ final class LayerRepairer {
             Set<String> ofFallbacks,
             Set<String> durable) {
         fallbackLayers = ofFallbacks;
-        underChurn = layers.values().stream()
+        afterLoss = layers.values().stream()
                         .filter(layer -> !ofFallbacks.contains(layer.sha256()))
                         .flatMap(layer -> layer.holders().stream())
-                        .filter(disk -> !disks.policy().isLive(disk))
-                        .distinct()
-                        .count()
-                > 1;
+                        .anyMatch(disk -> !disks.policy().isLive(disk));
         surveyed.forEach(survey -> review(survey, layers.keySet(), durable));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
@@ -133,7 +130,7 @@ final class LayerRepairer {
     private CopyRule targetOf(BlobRef layer) {
         return fallbackLayers.contains(layer.sha256())
                 ? disks.policy().repairedFallback()
-                : disks.policy().repairedCheckpoint(underChurn);
+                : disks.policy().repairedCheckpoint(afterLoss);
     }
 
     private List<Integer> liveHolders(BlobRef layer) {

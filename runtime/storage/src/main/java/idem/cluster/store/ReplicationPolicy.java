@@ -56,7 +56,7 @@ public final class ReplicationPolicy {
     private final CopyRule undrainedCheckpoint;
     private final CopyRule drainedCheckpoint;
     private final CopyRule repairedCheckpoint;
-    private final CopyRule checkpointUnderChurn;
+    private final CopyRule checkpointAfterLoss;
     private final CopyRule securedFallback;
     private final CopyRule repairedFallback;
     private final boolean thin;
@@ -114,7 +114,7 @@ public final class ReplicationPolicy {
         drainedCheckpoint = rule(stayingLayers);
         repairedCheckpoint = rule(layerZones, stayingLayers, anyLayers);
         boolean fewNodes = count(Site::live, domainOf) <= MOST_NODES_PER_VOTER * voters;
-        checkpointUnderChurn =
+        checkpointAfterLoss =
                 rule(ofLive(stayingVoter, fewNodes ? 1 : 0, VOTER_LACK), layerZones, stayingLayers, anyLayers);
 
         Goal serverZones = inZones(stayingServer, 2);
@@ -218,10 +218,10 @@ public final class ReplicationPolicy {
 
     /**
      * Returns the copies that repair keeps of a committed checkpoint's layer. Machines may go faster than they are missed, so {@code
-     * underChurn} a voter gets one too, unless the voters are too few to take everybody's.
+     * afterLoss} a voter gets one too, unless the voters are too few to take everybody's.
      */
-    CopyRule repairedCheckpoint(boolean underChurn) {
-        return underChurn ? checkpointUnderChurn : repairedCheckpoint;
+    CopyRule repairedCheckpoint(boolean afterLoss) {
+        return afterLoss ? checkpointAfterLoss : repairedCheckpoint;
     }
 
     CopyRule repairedFallback() {
