@@ -81,6 +81,32 @@ class RebalancerTest {
     }
 
     @Test
+    void aNodeThatWasAlwaysTenTimesSlowerLosesItsLastShardAndGetsNoneOfALostNodes() {
+        run.slowness = node -> node == 7 ? 10 : 1;
+        run.run(8);
+        assertThat(run.shardsOn(7)).isZero();
+        assertThat(run.shrinkTo(run.members.subList(1, NODES)).values()).doesNotContain(7);
+        run.run(60);
+        assertThat(run.shardsOn(7)).isZero();
+    }
+
+    @Test
+    void aStragglerIsTriedAgainAfterSomeMinutes() {
+        run.slowness = node -> node == 7 ? 10 : 1;
+        run.run(8);
+        run.slowness = _ -> 1;
+        run.run(330);
+        assertThat(run.shardsOn(7)).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void aNodeWhoseShardsAreReallyHeavyKeepsOne() {
+        Arrays.setAll(run.work, shard -> run.owners[shard] == 7 ? 0.2 : 0.02);
+        run.run(20);
+        assertThat(run.shardsOn(7)).isPositive();
+    }
+
+    @Test
     void aLostNodesShardsScatterAndAreNotHeapedOnAnEmptyNode() {
         run.run(3);
         assertThat(run.shrinkTo(members(NODES + 1).subList(1, NODES + 1)).values())
