@@ -121,7 +121,9 @@ public final class Leadership implements BlobCatalogue {
         registrar.tick(ledger);
         coordinators.tick(ledger, seats.addresses(), clock.millis());
         confirmations.tick(ledger);
-        queue.tick(ledger);
+        if (!recovery.isUnderWay()) {
+            queue.tick(ledger);
+        }
         runs.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
         fallbacks.tick(ledger, clock.millis());
@@ -152,7 +154,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
-            case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run()));
+            case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run(), restore.queued()));
             case Request.Listing listing -> recovery.list(listing);
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import org.jspecify.annotations.Nullable;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.RunCommand;
@@ -60,9 +61,10 @@ public sealed interface Entry {
     @Tag(12)
     record SkipRuns(@Tag(1) long lastRun) implements Entry {}
 
-    /** Adds what a recovery found of a run. */
+    /** Adds what a recovery found of a run. One that is new to the ledger joins the queue, if it comes with its {@code queued} state. */
     @Tag(10)
-    record Restore(@Tag(1) RunListing run) implements Entry {}
+    record Restore(@Tag(1) RunListing run, @Tag(2) @Nullable RunState queued) implements Entry {
+public Restore(RunListing run) { this(run, null); } }
 
     /**
      * Lets the group serve clients again.

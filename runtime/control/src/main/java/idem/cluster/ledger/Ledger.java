@@ -1,5 +1,7 @@
 package idem.cluster.ledger;
 
+import idem.engine.run.RunState;
+import org.jspecify.annotations.Nullable;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
@@ -68,7 +70,7 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
-            case Entry.Restore restore -> restore(restore.run());
+            case Entry.Restore restore -> restore(restore.run(), restore.queued());
             case Entry.EndRecovery end ->
                 new Ledger(
                         next, end.era(), lastRun, end.unmarked() ? roster : roster.recover(next), runs, moved, pieces);
@@ -200,12 +202,13 @@ public record Ledger(
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */
-    private Ledger restore(RunListing found) {
+    private Ledger restore(RunListing found, @Nullable RunState queued) {
         long number =
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         return with(runWithIdentity(found.identity())
                 .map(known -> known.completedBy(found))
-                .orElseGet(() -> RunRecord.restored(number, found)));
+                .orElseGet(() -> queued == null || found.origin() == null ? RunRecord.restored(number, found)
+: RunRecord.submitted(number, new Entry.Submit(found.identity(), found.origin(), queued), false)));
     }
 
     private Ledger advance(Entry.Advance advance) {

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
@@ -15,9 +16,9 @@ import java.util.Set;
  * @param unreadable the files and folders that could not be read whole
  */
 public record DiskContents(
-        List<RunListing> runs, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
+        List<RunListing> runs, QueuedRuns queued, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, copies, nodes, 0, List.of());
+        this(runs, QueuedRuns.NONE, copies, nodes, 0, List.of());
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

@@ -203,8 +203,9 @@ public sealed interface Request {
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
-    /** Adds what a recovery found of a run. */
-    record Restore(RunListing run) implements ForLeader {}
+    /** Adds what a recovery found of a run. One that the ledger lacks goes back to the queue, if it was {@code queued}. */
+record Restore(RunListing run, @Nullable RunState queued) implements ForLeader {
+public Restore(RunListing run) { this(run, null); } }
 
     /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. */
     record Listing(String identity, int first) implements ForLeader {}

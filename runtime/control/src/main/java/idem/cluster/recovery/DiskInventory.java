@@ -1,5 +1,8 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.QueuedRuns;
+import org.jspecify.annotations.Nullable;
+import idem.engine.run.RunState;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
@@ -19,6 +22,7 @@ import java.util.stream.Stream;
 public final class DiskInventory {
     private final Map<String, List<Integer>> holders = new HashMap<>();
     private List<RunListing> runs = List.of();
+    private QueuedRuns queued = QueuedRuns.NONE;
 
     /** Takes in one disk, which the results will name by the given number. */
     public void add(int disk, DiskContents contents) {
@@ -26,13 +30,13 @@ public final class DiskInventory {
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
         runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
+        queued = queued.plus(contents.queued());
     }
 
     /** Lists the blobs that some run names, and for which a disk has a file. */
     List<BlobRef> namedIn(DiskContents disk) {
         Map<String, BlobRef> named = new LinkedHashMap<>();
-        runs.stream()
-                .flatMap(RunListing::blobs)
+Stream.concat(runs.stream().flatMap(RunListing::blobs), queued.waiting().values().stream().flatMap(state -> state.durableBlobs().stream()))
                 .filter(blob -> disk.copies().contains(blob.sha256()))
                 .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
         return List.copyOf(named.values());
@@ -52,8 +56,17 @@ public final class DiskInventory {
         return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
     }
 
+    /** Returns the state from which a queued run can begin, unless a blob of it is gone. */
+    private @Nullable RunState startOf(RunListing run) {
+        RunState state = queued.waiting().get(run.identity());
+        return state == null || state.durableBlobs().stream().anyMatch(blob -> locate(blob).holders().isEmpty())
+                ? null
+                : RunState.submitted(locate(state.plan()), state.packs().stream().map(this::locate).toList(), state.course().shards().size())
+.along(state.line()).withInput(state.input().stream().map(this::locate).toList());
+    }
+
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
-    private static FoundRun judge(RunListing run) {
+    private FoundRun judge(RunListing run) {
         List<SavedResult> all = run.results();
         Map<String, Set<String>> hashes = all.stream()
                 .collect(Collectors.groupingBy(
@@ -73,6 +86,6 @@ public final class DiskInventory {
                         chosen.apply(run.unconfirmed())
                                 .filter(result -> !result.isMissing())
                                 .toList()),
-                all.stream().filter(agreed.negate()).toList());
+                all.stream().filter(agreed.negate()).toList(), all.isEmpty() && run.stop() == null ? startOf(run) : null);
     }
 }

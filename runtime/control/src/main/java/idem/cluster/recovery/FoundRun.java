@@ -1,5 +1,7 @@
 package idem.cluster.recovery;
 
+import org.jspecify.annotations.Nullable;
+import idem.engine.run.RunState;
 import idem.cluster.ledger.RunListing;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -14,8 +16,9 @@ import java.util.stream.Collectors;
  *
  * @param listing has each name once. Its blobs' holders are the disks on which they were found, if any.
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
+ * @param queued the state in which it was submitted, if it was still waiting for its first turn, and its program and input were found
  */
-public record FoundRun(RunListing listing, List<SavedResult> disputed) {
+public record FoundRun(RunListing listing, List<SavedResult> disputed, @Nullable RunState queued) {
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
@@ -32,7 +35,7 @@ public record FoundRun(RunListing listing, List<SavedResult> disputed) {
                 kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
-                        .toList());
+                        .toList(), queued);
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found. */

@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.engine.run.RunState;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
@@ -194,7 +195,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.Unanswered(found.silent()));
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
-            restore(nodes, run.listing());
+            restore(nodes, run.listing(), run.queued());
 
             announceDisputed(nodes, found.nodes(), run);
         }
@@ -258,12 +259,12 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** A group that was kept serves clients meanwhile, and an end that came before its results would fail the run. */
-    private void restore(List<Address> nodes, RunListing run) throws IOException, InterruptedException {
+    private void restore(List<Address> nodes, RunListing run, @Nullable RunState queued) throws IOException, InterruptedException {
         int results = run.results().size();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice));
+            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice, queued));
         }
     }
 

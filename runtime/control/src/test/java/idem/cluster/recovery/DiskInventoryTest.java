@@ -1,5 +1,9 @@
 package idem.cluster.recovery;
 
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
@@ -17,6 +21,10 @@ import org.junit.jupiter.api.Test;
 
 class DiskInventoryTest {
     private static final RunListing.Stop CANCELLED = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
+    private static final RunState SUBMITTED = RunState.submitted(new BlobRef("plan", 1, List.of(9)), List.of(), 1)
+            .withInput(List.of(new BlobRef("input", 1, List.of(9))));
+    private static final Ledger QUEUE = Ledger.EMPTY.apply(new Entry.Submit("running", Origin.UNKNOWN, SUBMITTED))
+            .apply(new Entry.Submit("queued", Origin.UNKNOWN, SUBMITTED));
 
     private final DiskInventory findings = new DiskInventory();
 
@@ -80,6 +88,34 @@ class DiskInventoryTest {
 
         assertThat(findings.runs().getFirst().listing().results()).containsExactly(chunked(List.of(1), "3", "4"));
         assertThat(findings.runs().getFirst().isWhole()).isTrue();
+    }
+
+    @Test
+    void aQueuedRunCanBeginOnceAllItsBlobsAreFound() {
+        addVoter(0, QUEUE, "plan");
+        assertThat(queued()).isEmpty();
+
+        addVoter(4, QUEUE, "input");
+        assertThat(queued()).singleElement().satisfies(state -> assertThat(state.durableBlobs())
+                .containsExactly(new BlobRef("plan", 1, List.of(0)), new BlobRef("input", 1, List.of(4))));
+    }
+
+    @Test
+    void anOldLogDoesNotBringBackACancelledRun() {
+        addVoter(0, QUEUE.apply(new Entry.Advance(2, new RunCommand.Cancel())));
+        addVoter(1, QUEUE, "plan", "input");
+
+        assertThat(queued()).isEmpty();
+    }
+
+    private Stream<RunState> queued() {
+        return findings.runs().stream().flatMap(run -> Stream.ofNullable(run.queued()));
+    }
+
+    /** A log is not believed about a run's end, which may never have been committed. */
+    private void addVoter(int disk, Ledger log, String... copies) {
+        List<RunListing> runs = log.runs().stream().map(run -> run.listing().withoutStop()).toList();
+        findings.add(disk, new DiskContents(runs, QueuedRuns.in(log), Set.of(copies), List.of(), 0, List.of()));
     }
 
     private static SavedResult chunked(List<Integer> holders, String... hashes) {

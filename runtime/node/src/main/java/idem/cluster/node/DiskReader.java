@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
@@ -66,7 +67,8 @@ public record DiskReader(Path root) {
                 ResultIndex.read(DataFolder.indexIn(root), unreadable::add).toList();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
-                blobs.hashes(unreadable),
+seats.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
+blobs.hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
                 unreadable);

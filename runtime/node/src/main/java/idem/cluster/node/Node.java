@@ -282,6 +282,7 @@ public final class Node implements AutoCloseable {
                     new Reply.Whereabouts(transport.era(), member.disk()),
                     new DiskContents(
                             onDisk.runs(),
+                            onDisk.queued(),
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),

@@ -35,7 +35,9 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
             if (!run.disputed().isEmpty()) {
                 lines.add("  ! left out, since the disks give two hashes: " + firstFew(names(run.disputed())));
             }
-            if (run.listing().wholeStop().isEmpty()) {
+            if (run.queued() != null) {
+                lines.add("  it was waiting in the queue, and keeps its place");
+            } else if (run.listing().wholeStop().isEmpty()) {
                 lines.add("  ! no disk has a whole record of it, so it may have saved more");
             }
         }
@@ -85,6 +87,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
                 .put("identity", listing.identity())
                 .put("name", name(listing))
                 .put("phase", phase(listing))
+                .put("queued", run.queued() != null)
                 .put("whole", run.isWhole())
                 .put("results", listing.results().size() - run.missing().size())
                 .put("unconfirmed", names(listing.unconfirmed()))
