@@ -64,16 +64,20 @@ class LayerRepairTest {
     void afterOneLossALayerOutlivesHoldersThatAllGoBeforeAnyIsMissed(long seed) {
         var scene = new Scene(Periods.on(12, 300), 14, seed);
         World world = scene.world;
-        scene.await("a layer that no voter holds", 120, () -> offTheVoters(scene).isPresent());
+        scene.await(
+                "a layer that no voter holds", 120, () -> offTheVoters(scene).isPresent());
         BlobRef layer = offTheVoters(scene).orElseThrow();
         List<Server> holders = holdersOf(world, layer);
         world.servers.forEach(server -> server.disk.refusingLayers = true);
 
-        destroy(world, world.history.ledger().layers().stream()
-                .flatMap(other -> holdersOf(world, other).stream())
-                .filter(server -> !holders.contains(server) && !scene.voters().contains(server))
-                .findFirst()
-                .orElseThrow());
+        destroy(
+                world,
+                world.history.ledger().layers().stream()
+                        .flatMap(other -> holdersOf(world, other).stream())
+                        .filter(server ->
+                                !holders.contains(server) && !scene.voters().contains(server))
+                        .findFirst()
+                        .orElseThrow());
         scene.pass(4);
         holders.forEach(holder -> destroy(world, holder));
 

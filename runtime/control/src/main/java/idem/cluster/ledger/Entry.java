@@ -1,6 +1,5 @@
 package idem.cluster.ledger;
 
-import org.jspecify.annotations.Nullable;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.RunCommand;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Ledger}. Each may be committed twice without harm. */
 public sealed interface Entry {
@@ -64,7 +64,10 @@ public sealed interface Entry {
     /** Adds what a recovery found of a run. One that is new to the ledger joins the queue, if it comes with its {@code queued} state. */
     @Tag(10)
     record Restore(@Tag(1) RunListing run, @Tag(2) @Nullable RunState queued) implements Entry {
-public Restore(RunListing run) { this(run, null); } }
+        public Restore(RunListing run) {
+            this(run, null);
+        }
+    }
 
     /**
      * Lets the group serve clients again.

@@ -1,11 +1,10 @@
 package idem.cluster.ledger;
 
-import idem.engine.run.RunState;
-import org.jspecify.annotations.Nullable;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Fallback;
+import idem.engine.run.RunState;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -207,8 +207,10 @@ public record Ledger(
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         return with(runWithIdentity(found.identity())
                 .map(known -> known.completedBy(found))
-                .orElseGet(() -> queued == null || found.origin() == null ? RunRecord.restored(number, found)
-: RunRecord.submitted(number, new Entry.Submit(found.identity(), found.origin(), queued), false)));
+                .orElseGet(() -> queued == null || found.origin() == null
+                        ? RunRecord.restored(number, found)
+                        : RunRecord.submitted(
+                                number, new Entry.Submit(found.identity(), found.origin(), queued), false)));
     }
 
     private Ledger advance(Entry.Advance advance) {

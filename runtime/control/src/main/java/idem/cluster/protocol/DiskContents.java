@@ -16,7 +16,12 @@ import java.util.Set;
  * @param unreadable the files and folders that could not be read whole
  */
 public record DiskContents(
-        List<RunListing> runs, QueuedRuns queued, Set<String> copies, List<Address> nodes, long lastRun, List<String> unreadable) {
+        List<RunListing> runs,
+        QueuedRuns queued,
+        Set<String> copies,
+        List<Address> nodes,
+        long lastRun,
+        List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
         this(runs, QueuedRuns.NONE, copies, nodes, 0, List.of());
     }

@@ -204,8 +204,11 @@ public sealed interface Request {
     record SkipRuns(long lastRun) implements ForLeader {}
 
     /** Adds what a recovery found of a run. One that the ledger lacks goes back to the queue, if it was {@code queued}. */
-record Restore(RunListing run, @Nullable RunState queued) implements ForLeader {
-public Restore(RunListing run) { this(run, null); } }
+    record Restore(RunListing run, @Nullable RunState queued) implements ForLeader {
+        public Restore(RunListing run) {
+            this(run, null);
+        }
+    }
 
     /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. */
     record Listing(String identity, int first) implements ForLeader {}

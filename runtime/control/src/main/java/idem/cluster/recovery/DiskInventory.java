@@ -1,11 +1,10 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.QueuedRuns;
-import org.jspecify.annotations.Nullable;
-import idem.engine.run.RunState;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up what some disks hold. */
 public final class DiskInventory {
@@ -36,7 +36,9 @@ public final class DiskInventory {
     /** Lists the blobs that some run names, and for which a disk has a file. */
     List<BlobRef> namedIn(DiskContents disk) {
         Map<String, BlobRef> named = new LinkedHashMap<>();
-Stream.concat(runs.stream().flatMap(RunListing::blobs), queued.waiting().values().stream().flatMap(state -> state.durableBlobs().stream()))
+        Stream.concat(
+                        runs.stream().flatMap(RunListing::blobs),
+                        queued.waiting().values().stream().flatMap(state -> state.durableBlobs().stream()))
                 .filter(blob -> disk.copies().contains(blob.sha256()))
                 .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
         return List.copyOf(named.values());
@@ -59,10 +61,16 @@ Stream.concat(runs.stream().flatMap(RunListing::blobs), queued.waiting().values(
     /** Returns the state from which a queued run can begin, unless a blob of it is gone. */
     private @Nullable RunState startOf(RunListing run) {
         RunState state = queued.waiting().get(run.identity());
-        return state == null || state.durableBlobs().stream().anyMatch(blob -> locate(blob).holders().isEmpty())
+        return state == null
+                        || state.durableBlobs().stream()
+                                .anyMatch(blob -> locate(blob).holders().isEmpty())
                 ? null
-                : RunState.submitted(locate(state.plan()), state.packs().stream().map(this::locate).toList(), state.course().shards().size())
-.along(state.line()).withInput(state.input().stream().map(this::locate).toList());
+                : RunState.submitted(
+                                locate(state.plan()),
+                                state.packs().stream().map(this::locate).toList(),
+                                state.course().shards().size())
+                        .along(state.line())
+                        .withInput(state.input().stream().map(this::locate).toList());
     }
 
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
@@ -86,6 +94,7 @@ Stream.concat(runs.stream().flatMap(RunListing::blobs), queued.waiting().values(
                         chosen.apply(run.unconfirmed())
                                 .filter(result -> !result.isMissing())
                                 .toList()),
-                all.stream().filter(agreed.negate()).toList(), all.isEmpty() && run.stop() == null ? startOf(run) : null);
+                all.stream().filter(agreed.negate()).toList(),
+                all.isEmpty() && run.stop() == null ? startOf(run) : null);
     }
 }

@@ -1,15 +1,15 @@
 package idem.cluster.recovery;
 
-import org.jspecify.annotations.Nullable;
-import idem.engine.run.RunState;
 import idem.cluster.ledger.RunListing;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that some disks say of one run.
@@ -18,7 +18,10 @@ import java.util.stream.Collectors;
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
  * @param queued the state in which it was submitted, if it was still waiting for its first turn, and its program and input were found
  */
-public record FoundRun(RunListing listing, List<SavedResult> disputed, @Nullable RunState queued) {
+public record FoundRun(
+        RunListing listing,
+        List<SavedResult> disputed,
+        @Nullable RunState queued) {
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
@@ -35,7 +38,8 @@ public record FoundRun(RunListing listing, List<SavedResult> disputed, @Nullable
                 kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
-                        .toList(), queued);
+                        .toList(),
+                queued);
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found. */

@@ -1,6 +1,5 @@
 package idem.cluster.recovery;
 
-import idem.engine.run.RunState;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
@@ -15,6 +14,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Transport;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -259,7 +259,8 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** A group that was kept serves clients meanwhile, and an end that came before its results would fail the run. */
-    private void restore(List<Address> nodes, RunListing run, @Nullable RunState queued) throws IOException, InterruptedException {
+    private void restore(List<Address> nodes, RunListing run, @Nullable RunState queued)
+            throws IOException, InterruptedException {
         int results = run.results().size();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);

@@ -1,17 +1,17 @@
 package idem.cluster.recovery;
 
-import idem.engine.run.RunCommand;
-import idem.engine.run.RunState;
-import idem.cluster.ledger.QueuedRuns;
-import idem.cluster.ledger.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +23,8 @@ class DiskInventoryTest {
     private static final RunListing.Stop CANCELLED = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
     private static final RunState SUBMITTED = RunState.submitted(new BlobRef("plan", 1, List.of(9)), List.of(), 1)
             .withInput(List.of(new BlobRef("input", 1, List.of(9))));
-    private static final Ledger QUEUE = Ledger.EMPTY.apply(new Entry.Submit("running", Origin.UNKNOWN, SUBMITTED))
+    private static final Ledger QUEUE = Ledger.EMPTY
+            .apply(new Entry.Submit("running", Origin.UNKNOWN, SUBMITTED))
             .apply(new Entry.Submit("queued", Origin.UNKNOWN, SUBMITTED));
 
     private final DiskInventory findings = new DiskInventory();
@@ -96,8 +97,10 @@ class DiskInventoryTest {
         assertThat(queued()).isEmpty();
 
         addVoter(4, QUEUE, "input");
-        assertThat(queued()).singleElement().satisfies(state -> assertThat(state.durableBlobs())
-                .containsExactly(new BlobRef("plan", 1, List.of(0)), new BlobRef("input", 1, List.of(4))));
+        assertThat(queued())
+                .singleElement()
+                .satisfies(state -> assertThat(state.durableBlobs())
+                        .containsExactly(new BlobRef("plan", 1, List.of(0)), new BlobRef("input", 1, List.of(4))));
     }
 
     @Test
@@ -114,7 +117,8 @@ class DiskInventoryTest {
 
     /** A log is not believed about a run's end, which may never have been committed. */
     private void addVoter(int disk, Ledger log, String... copies) {
-        List<RunListing> runs = log.runs().stream().map(run -> run.listing().withoutStop()).toList();
+        List<RunListing> runs =
+                log.runs().stream().map(run -> run.listing().withoutStop()).toList();
         findings.add(disk, new DiskContents(runs, QueuedRuns.in(log), Set.of(copies), List.of(), 0, List.of()));
     }
 

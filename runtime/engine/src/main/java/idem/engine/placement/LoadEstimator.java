@@ -123,11 +123,12 @@ final class LoadEstimator {
                     * (seen.containsKey(sample.node)
                             ? 1
                             : MOST_SLOWNESS * Math.pow(excess(recentSlownessOf(sample.node)), 4));
-            double target =
-                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, recentSlownessOf(sample.node)));
+            double target = Math.min(
+                    seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, recentSlownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
-            slownessByNode.put(sample.node, target + (recentSlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+            slownessByNode.put(
+                    sample.node, target + (recentSlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
         double receivingNs = 0;
@@ -183,8 +184,7 @@ final class LoadEstimator {
         }
         // Whatever changed everywhere, such as code being compiled, is no node's doing.
         double common = median(seen.values());
-        seen.replaceAll((_, slowness) ->
-                Math.clamp(slowness / common, 1 / MOST_SLOWNESS, MOST_LASTING_SLOWNESS));
+        seen.replaceAll((_, slowness) -> Math.clamp(slowness / common, 1 / MOST_SLOWNESS, MOST_LASTING_SLOWNESS));
         return seen;
     }
 }

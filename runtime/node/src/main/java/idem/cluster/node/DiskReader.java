@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
-import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.store.DurableFiles;
@@ -67,8 +67,8 @@ public record DiskReader(Path root) {
                 ResultIndex.read(DataFolder.indexIn(root), unreadable::add).toList();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
-seats.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
-blobs.hashes(unreadable),
+                seats.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
+                blobs.hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
                 unreadable);

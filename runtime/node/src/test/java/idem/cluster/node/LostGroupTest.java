@@ -124,7 +124,10 @@ class LostGroupTest {
     void aQueuedRunKeepsItsNumberAndGetsItsTurn() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             // On busy cores each run waits twice as long as the last, so these keep the next ones in the queue.
-            while (cluster.client.status().runs().stream().filter(RunStatus::isQueued).count() < 4) {
+            while (cluster.client.status().runs().stream()
+                            .filter(RunStatus::isQueued)
+                            .count()
+                    < 4) {
                 var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
             }
             long queued = RunsTest.submit(cluster, Squares.class);
@@ -133,7 +136,9 @@ class LostGroupTest {
             InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
 
             List<RunStatus> runs = recover(cluster).status().runs();
-            runs.stream().filter(run -> run.phase() == Phase.RUNNING && run.id() != queued).forEach(run -> cluster.client.cancel(run.id()));
+            runs.stream()
+                    .filter(run -> run.phase() == Phase.RUNNING && run.id() != queued)
+                    .forEach(run -> cluster.client.cancel(run.id()));
 
             assertThat(runs.getFirst().phase()).isEqualTo(Phase.FAILED);
             assertThat(cluster.client.await(queued, _ -> {}, _ -> {}).phase()).isEqualTo(Phase.FINISHED);

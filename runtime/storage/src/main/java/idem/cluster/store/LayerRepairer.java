@@ -61,9 +61,9 @@ final class LayerRepairer {
             Set<String> durable) {
         fallbackLayers = ofFallbacks;
         afterLoss = layers.values().stream()
-                        .filter(layer -> !ofFallbacks.contains(layer.sha256()))
-                        .flatMap(layer -> layer.holders().stream())
-                        .anyMatch(disk -> !disks.policy().isLive(disk));
+                .filter(layer -> !ofFallbacks.contains(layer.sha256()))
+                .flatMap(layer -> layer.holders().stream())
+                .anyMatch(disk -> !disks.policy().isLive(disk));
         surveyed.forEach(survey -> review(survey, layers.keySet(), durable));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
