@@ -59,6 +59,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
+- [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.

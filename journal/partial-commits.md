@@ -45,6 +45,24 @@ A round is now abandoned once one of its layers has lost two holders. Having the
 A real worker waits for the host's lock there. `Reporter` now keeps a report that is ahead of it. And a call that no host had heard was carried too, so the recovery's own view called for checkpoints just as the replay began.
 `LongCallTest`, which drops every such view, never recovered. A round is now carried only if some host has said that it has begun.
 
+## Why a worker every 2 s still misses 1.5 times
+In the simulator the run mostly waits for verdicts. Each recovery also puts the next search for moves off by 2 s, so new nodes stay empty while old ones gather a dozen shards.
+We changed those constants for one run each, with 600 periods and seed 1.
+
+| change | time, against 38.7 s |
+| --- | --- |
+| None | 2.64 |
+| The search waits 0.5 s after a change of owners | 2.49, with a wait of 3.1 s for one result |
+| Judges wait 0.2 s instead of 0.6, and the leader 0.1 s instead of 0.25 | 1.92 |
+| Both | 1.78 |
+
+None was kept. Even both miss the target, and such timeouts would evict a real node for a pause of half a second.
+
+We then expected real processes to wait for verdicts too, and their trace does give a third of the path to `failover`. But the machine's CPU time showed the 24 cores about nine tenths busy, since the main job has tasks to get on with.
+The run took 77 s instead of 43, and 600 more core-seconds, which is 16 for each machine that was replaced. One new worker, watched thread by thread on a busy machine, spent 5 s on starting and 4 s on compiling,
+and had run the program for only 2 s of its first 16. Its life is 36 s on average. The rest presumably goes on work that is lost, and on a checkpoint after every loss.
+So this row depends on what a cold JVM costs. An idea that was not tried is to keep the shards on the servers while workers keep going, and have the workers only borrow tasks.
+
 ## What is left
 - Futures are forgotten, and a run ends, only by full commits. Those need a gap between losses as long as a restore and a checkpoint. A run that is full or finished has little to store, so 2 s was enough.
 - A new leader that finds a node lost does not know of the call, and abandons the epoch.

@@ -34,4 +34,4 @@ A test of erasure passed only by chance at first. The worker that it had cut off
 
 ## One slow node
 A node ten times slower made `Pipeline` take 2.77 times as long. Its slowness was capped at three, and was forgotten within seconds of its being relieved. Lifting both (`570f9859`) gave 1.58 on that run of 30 s, but 3.07 on one of a minute, so the gain is not shown.
-The node kept one shard: a shard that has only ever run there seems heavy, and its node seems normal. Telling those apart needs a comparison of what moved shards cost before and after.
+The node kept one shard: a shard that has only ever run there seems heavy, and its node seems normal. Telling those apart needs [a comparison](stragglers.md) of what moved shards cost before and after.
