@@ -41,6 +41,10 @@ the tag on its packets. Without that, a new host could be reached by the last co
 
 The engine's `RunState` knows nothing of the queue, and commands apply to a queued run as to any other. They are fenced by the epoch, which a requeue raises.
 
+## Through a recovery
+A queued run needs its plan, first images and input, which no disk's index names. Adding those would send every node a list of every run's chunks.
+But they are kept on the voters, so where they survive, so does a voter's log, and a recovery reads the queue there. It must do so before the nodes enter the new era, which sets their seats aside; the first try read too late.
+
 ## Measured
 Three one-core nodes on eight cores that other work also used, so the times are rough.
 

@@ -30,7 +30,15 @@ public final class DiskInventory {
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
         runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
-        queued = queued.plus(contents.queued());
+        add(contents.queued());
+    }
+
+    void add(QueuedRuns more) {
+        queued = queued.plus(more);
+    }
+
+    QueuedRuns queued() {
+        return queued;
     }
 
     /** Lists the blobs that some run names, and for which a disk has a file. */

@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
@@ -82,7 +83,7 @@ public final class Recovery implements AutoCloseable {
             throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
-        this.survivors = Survivors.find(calls, nodes, _ -> true);
+        this.survivors = Survivors.find(calls, nodes, _ -> true, QueuedRuns.NONE);
         ConnectivityCheck.requireThisBuild(transport, survivors.silent());
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
@@ -186,7 +187,7 @@ public final class Recovery implements AutoCloseable {
         Survivors found = Survivors.find(
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
-                joined);
+                joined, survivors.queued());
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()

@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
@@ -37,6 +38,7 @@ public record Survivors(
         Map<Address, ClusterGeneration> eras,
         List<Address> silent,
         List<FoundRun> runs,
+QueuedRuns queued,
         long lastRun,
         List<String> unreadable) {
     private static final int AT_ONCE = 32;
@@ -45,11 +47,16 @@ public record Survivors(
     private static final int BLOBS_PER_READING = 500;
     private static final long BYTES_PER_READING = 64 << 20;
 
-    /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
-    static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted) {
+    /**
+     * Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent.
+     *
+     * @param queued what an earlier reading found in seats that may since have been set aside
+     */
+    static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, QueuedRuns queued) {
         Map<Address, ClusterGeneration> eras = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
+        findings.add(queued);
         List<String> unreadable = new ArrayList<>();
         Map<Address, Reply.Inventory> inventories = new LinkedHashMap<>();
         Set<Address> named = new LinkedHashSet<>(first);
@@ -75,7 +82,7 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(eras, silent, findings.runs(), lastRun, unreadable);
+        return new Survivors(eras, silent, findings.runs(), findings.queued(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -122,6 +129,7 @@ public record Survivors(
                 eras,
                 silent,
                 runs,
+queued,
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
@@ -129,7 +137,7 @@ public record Survivors(
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(eras, silent, nextRuns, lastRun, unreadable);
+        return new Survivors(eras, silent, nextRuns, queued, lastRun, unreadable);
     }
 
     public List<Address> nodes() {

@@ -141,7 +141,7 @@ class LostGroupTest {
                     .forEach(run -> cluster.client.cancel(run.id()));
 
             assertThat(runs.getFirst().phase()).isEqualTo(Phase.FAILED);
-            assertThat(cluster.client.await(queued, _ -> {}, _ -> {}).phase()).isEqualTo(Phase.FINISHED);
+            assertThat(cluster.client.await(queued, _ -> {}, _ -> {}).error()).isEmpty();
             assertThat(fetchAll(cluster, queued)).isEqualTo(SQUARES);
         }
     }
