@@ -1,8 +1,8 @@
 package idem.cluster.recovery;
 
-import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -187,7 +187,8 @@ public final class Recovery implements AutoCloseable {
         Survivors found = Survivors.find(
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
-                joined, survivors.queued());
+                joined,
+                survivors.queued());
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()

@@ -38,7 +38,7 @@ public record Survivors(
         Map<Address, ClusterGeneration> eras,
         List<Address> silent,
         List<FoundRun> runs,
-QueuedRuns queued,
+        QueuedRuns queued,
         long lastRun,
         List<String> unreadable) {
     private static final int AT_ONCE = 32;
@@ -52,7 +52,8 @@ QueuedRuns queued,
      *
      * @param queued what an earlier reading found in seats that may since have been set aside
      */
-    static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, QueuedRuns queued) {
+    static Survivors find(
+            Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, QueuedRuns queued) {
         Map<Address, ClusterGeneration> eras = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
@@ -129,7 +130,7 @@ QueuedRuns queued,
                 eras,
                 silent,
                 runs,
-queued,
+                queued,
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
