@@ -6,9 +6,9 @@
 
 **Cause.** By reading: a dial or a look-up of a name was still under way when `Sockets` closed, and found its threads stopped.
 
-**Fix.** Such a dial is now dropped quietly. The trace itself was not reproduced, and a look-up that ends in the very instant of
-closing may still print one.
+**Fix.** Such a dial is dropped quietly. The first fix tested a flag on the look-up's thread, which left a gap before the socket was
+handed to Netty, and a client that was cut off still printed traces. The socket is now opened on its own event loop, which can't stop meanwhile.
 
-**Test.** `SocketsTest.aDialThatComesJustAfterClosingThrowsNothingForNettyToPrint`.
+**Tests.** `SocketsTest.aDialThatComesJustAfterClosingThrowsNothingForNettyToPrint`, and `aDialThatClosingOvertakesGivesNettyNoSocket`, which printed the trace before the second fix.
 
 **Cost.** None.

@@ -103,9 +103,12 @@ final class Sockets implements AutoCloseable {
         try {
             resolver.execute(() -> {
                 try {
-                    connect(bootstrap, resolve(address), connection);
+                    InetSocketAddress remote = resolve(address);
+                    loop.execute(() -> connect(bootstrap, remote, connection));
                 } catch (UnknownHostException e) {
                     connection.reset(String.valueOf(e.getMessage()));
+                } catch (RejectedExecutionException _) {
+                    connection.reset(CLOSED);
                 }
             });
         } catch (RejectedExecutionException _) {
@@ -113,7 +116,10 @@ final class Sockets implements AutoCloseable {
         }
     }
 
-    /** Netty prints a stack trace for a socket that it is given after its loops have stopped. */
+    /**
+     * Netty prints a stack trace for a socket that it is given after its loops have stopped. So this runs on the socket's own
+     * loop, which can't stop meanwhile.
+     */
     private void connect(Bootstrap bootstrap, InetSocketAddress remote, Connection connection) {
         if (lookUps.isShutdown()) {
             connection.reset(CLOSED);

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -75,6 +78,32 @@ class SocketsTest {
             sockets.close();
             assertThatNoException()
                     .isThrownBy(() -> sockets.dial(new Address("192.0.2.1", 7700), loop, connection, false));
+        }
+    }
+
+    @Test
+    void aDialThatClosingOvertakesGivesNettyNoSocket() throws IOException {
+        List<Address> down = FreePorts.onLoopback(1);
+        try (var links = new TcpLinks(ClusterConfig.onLoopback(down), null, 1, HEAP_BYTES);
+                var sockets = new Sockets(null, 1)) {
+            EventLoop loop = sockets.nextLoop();
+            List<String> calls = new ArrayList<>();
+            InvocationHandler closeFirst = (_, method, arguments) -> {
+                sockets.close();
+                calls.add(method.getName());
+                try {
+                    return method.invoke(loop, arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getTargetException();
+                }
+            };
+            var overtaken = (EventLoop)
+                    Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {EventLoop.class}, closeFirst);
+            var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
+
+            sockets.dial(down.getFirst(), overtaken, connection, false);
+
+            assertThat(calls).isNotEmpty().doesNotContain("register");
         }
     }
 
