@@ -11,16 +11,14 @@ public final class BlockPool {
 
     private static final ThreadLocal<BlockPool> OF_THREAD = ThreadLocal.withInitial(BlockPool::new);
     private static final int LEAST_SHIFT = 5;
-    private static final int MOST_SHIFT = 20;
-
-    /** No larger array is kept. */
-    public static final int LARGEST_WORDS = 1 << MOST_SHIFT;
-
     static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
     /** Queues fill and drain in waves. What doesn't fit here between two waves is allocated again, and promoted. */
     private static final long MOST_WORDS =
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
+
+    /** No array of more than 2 to this power is kept. A large heap has room for the rounds of a merge with thousands of senders. */
+    private static final int MOST_SHIFT = Math.clamp(Long.numberOfTrailingZeros(Long.highestOneBit(MOST_WORDS / 2)), 20, 24);
 
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];

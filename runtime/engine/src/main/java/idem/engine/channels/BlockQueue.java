@@ -55,6 +55,11 @@ class BlockQueue {
         return count;
     }
 
+    /** Reads both ends of the first block, for the sake of the cache. */
+    final int touchHead() {
+        return at == end ? 0 : array()[at] + array()[end - 1];
+    }
+
     /** Sees to it that the first entry can be read, and says whether there is one. */
     final boolean load() {
         if (at == end && head != 0) {

@@ -54,6 +54,7 @@ public final class ChannelTable implements Deliveries {
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     private long forgottenImbalance;
 
+    int prefetchedSum;
     boolean phaseEnded;
 
     private @Nullable Receivers receivers;

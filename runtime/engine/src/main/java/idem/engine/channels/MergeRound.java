@@ -25,8 +25,8 @@ final class MergeRound {
     /** A later sender may lower the bound to just past the first request, so looking further could be work for nothing. */
     private static final int MOST_ENTRIES_FOLLOWED = 32;
 
-    /** With its header, an index of so many words still fits an array that is used again. */
-    private static final int MOST_POOLED_WORDS = BlockPool.LARGEST_WORDS - Blocks.ENTRIES - Entry.NAME_WORDS;
+    /** Each round visits every sender, so rounds are as large as memory allows. But one can't be interrupted, and this takes tens of ms. */
+    private static final int MOST_WORDS = 15 << 20;
 
     private final Blocks blocks;
     private final long mostWords;
@@ -50,7 +50,7 @@ final class MergeRound {
 
     MergeRound(Blocks blocks, long queueBudgetWords) {
         this.blocks = blocks;
-        mostWords = Math.clamp(queueBudgetWords, 1, MOST_POOLED_WORDS);
+        mostWords = Math.clamp(queueBudgetWords, 1, MOST_WORDS);
     }
 
     /** Moves a round to an empty inbox. The tree's {@code first} must start with a run. */
@@ -119,6 +119,7 @@ final class MergeRound {
         swept = true;
         long bound = boundSoFar;
         for (int rank = 0; rank < tree.inboxes.length; rank++) {
+            tree.prefetchFrom(rank);
             long entrant = tree.refresh(rank);
             if (entrant <= bound) {
                 bound = startsAlike(tree.inboxes[rank]) ? enlist(tree, rank, bound) : entrant;
@@ -221,6 +222,9 @@ final class MergeRound {
     private long collect(MergeTree tree, int[] rows) {
         long greatestKey = Long.MIN_VALUE;
         for (int i = 0, row = 0; i < joined; row += sizes[i++]) {
+            if (swept) {
+                tree.prefetchFrom(ranks[i]);
+            }
             Inbox inbox = tree.inboxes[ranks[i]];
             if (sizes[i] > 0) {
                 move(tree, inbox, rows, row, row + sizes[i]);

@@ -21,6 +21,7 @@ import java.util.Arrays;
  */
 final class MergeTree {
     private static final long ABSENT = Long.MAX_VALUE;
+    private static final int SENDERS_PREFETCHED = 32;
 
     final Inbox[] inboxes;
     final Protocol protocol;
@@ -31,6 +32,12 @@ final class MergeTree {
     private final long[] nodes;
 
     private long base = Long.MIN_VALUE;
+
+    /** The first rank of the senders that were last prefetched, and a sum that keeps the JIT from leaving that out. */
+    private int prefetchedRank;
+
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
 
     MergeTree(Inbox[] inboxes, Protocol protocol) {
         this.inboxes = inboxes;
@@ -59,8 +66,13 @@ final class MergeTree {
     /** Returns the lowest entrant, or else any number above {@code bound} if that is. */
     long winnerUpTo(long bound) {
         long winner = nodes[1];
-        while (winner <= bound) {
+        for (int lastRank = Integer.MIN_VALUE; winner <= bound; ) {
             int rank = rankOf(winner);
+            // Senders that stood at the same mark win one after another.
+            if (rank == lastRank + 1) {
+                prefetchFrom(rank);
+            }
+            lastRank = rank;
             long current = entrant(rank);
             if (current == winner) {
                 break;
@@ -68,6 +80,17 @@ final class MergeTree {
             winner = replay(rank, current);
         }
         return winner;
+    }
+
+    /**
+     * Reads the next few senders' queues into the cache, for a caller that goes through them in order. The processor overlaps the
+     * misses of a loop that does little else.
+     */
+    void prefetchFrom(int rank) {
+        if (rank <= prefetchedRank || rank >= prefetchedRank + SENDERS_PREFETCHED) {
+            prefetchedRank = rank;
+            prefetchedSum = touch(rank, Math.min(rank + SENDERS_PREFETCHED, inboxes.length));
+        }
     }
 
     /** Returns the highest entrant whose key fits. */
@@ -116,6 +139,17 @@ final class MergeTree {
         Inbox inbox = inboxes[rank];
         long key = inbox.nextKey(protocol);
         return inbox.closed ? ABSENT : entrant(key, rank);
+    }
+
+    private long touch(int from, int to) {
+        long sum = 0;
+        for (int rank = from; rank < to; rank++) {
+            sum += inboxes[rank].touch();
+        }
+        for (int rank = from; rank < to; rank++) {
+            sum += inboxes[rank].touchHead();
+        }
+        return sum;
     }
 
     private long replay(int rank, long entrant) {

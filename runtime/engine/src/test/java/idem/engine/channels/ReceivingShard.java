@@ -75,9 +75,13 @@ final class ReceivingShard {
     }
 
     Merge merge(int senders) {
+        return merge(RECEIVER, senders);
+    }
+
+    Merge merge(long receiver, int senders) {
         Inbox[] inboxes = new Inbox[senders];
-        Arrays.setAll(inboxes, this::inbox);
-        return new Merge(table, RECEIVER, inboxes, new KeysOnly());
+        Arrays.setAll(inboxes, sender -> table.inbox(Channel.requests(sender, receiver)));
+        return new Merge(table, receiver, inboxes, new KeysOnly());
     }
 
     /** Hands some items over in a block, as a sender in the same shard does. */
