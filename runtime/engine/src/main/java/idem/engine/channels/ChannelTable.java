@@ -54,7 +54,6 @@ public final class ChannelTable implements Deliveries {
     /** The share of {@link #imbalance} that belongs to channels which have been forgotten. */
     private long forgottenImbalance;
 
-    int prefetchedSum;
     boolean phaseEnded;
 
     private @Nullable Receivers receivers;
@@ -69,7 +68,7 @@ public final class ChannelTable implements Deliveries {
         boolean isReleased(long child);
     }
 
-    /** Makes a table whose receivers invite about {@code queueBudgetBytes} between them. */
+    /** Makes a table whose receivers invite about {@code queueBudgetBytes} between them, and whose merges may use so many {@code threads}. */
     public ChannelTable(
             int shard,
             LongToIntFunction shardOf,
@@ -77,6 +76,7 @@ public final class ChannelTable implements Deliveries {
             Blocks blocks,
             BatchAssembler dispatch,
             long queueBudgetBytes,
+ int threads,
             LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.shard = shard;
@@ -87,7 +87,7 @@ public final class ChannelTable implements Deliveries {
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
         catchUp = new CatchUp(dispatch);
         packedBlocks = new PackedBlocks(blocks);
-        mergeRound = new MergeRound(blocks, queueBudgetWords);
+        mergeRound = new MergeRound(blocks, queueBudgetWords, threads);
     }
 
     public void tell(Receivers objects, Senders senders) {

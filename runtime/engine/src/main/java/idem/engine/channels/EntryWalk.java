@@ -10,8 +10,8 @@ final class EntryWalk {
 
     int at;
     int end;
+    long block;
 
-    private long block;
     private int blockEnd;
 
     /** Goes to the first entry, which must be loaded. */

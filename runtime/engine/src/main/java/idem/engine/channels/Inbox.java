@@ -28,10 +28,6 @@ public final class Inbox extends BlockQueue {
     /** Keeping a shorter segment packed would cost more than unpacking it does. */
     private static final int LEAST_PACKED_WORDS = 64;
 
-    private static final int MOST_CACHED_WORDS = 128 << 10;
-    private static final int ROWS_PREFETCHED = 1024;
-    private static final int LINE_WORDS = Integer.getInteger("lw", 5);
-
     private static final int NOBODY = -1;
 
     private final ChannelTable table;
@@ -186,25 +182,6 @@ public final class Inbox extends BlockQueue {
     /** Returns the requests that a sorted inbox's index points to. */
     public int[] rows() {
         return rows;
-    }
-
-    /**
-     * Reads into the cache the rows that a sorted inbox's index names from one place on, if they are too many to be there still.
-     * Returns the place up to which they may now be served, which is at most {@code to}.
-     */
-    int prefetchRows(int from, int to) {
-        if (rowWords <= MOST_CACHED_WORDS) {
-            return to;
-        }
-        int[] index = array();
-        int[] words = rows;
-        int stop = Math.min(to, from + ROWS_PREFETCHED * KeySort.ENTRY_WORDS);
-        int sum = 0;
-        for (int entry = from; entry < stop; entry += KeySort.ENTRY_WORDS) {
-            sum += words[Math.min(index[entry] + LINE_WORDS, words.length - 1)];
-        }
-        table.prefetchedSum = sum;
-        return stop;
     }
 
     /** Reads a field from each of its cache lines. */

@@ -10,8 +10,8 @@ import java.util.Arrays;
  *
  * <p>A <em>round</em> takes the senders in order for as long as they start with runs of the same method and future. It follows
  * each one's runs across blocks and marks, and lowers a <em>bound</em> to where they end. The first other sender lowers it to
- * where that one stands. No sender can ever put anything else before the bound. All the requests up to it are copied end to end,
- * as <em>rows</em>, and sorted by {@link KeySort}.
+ * where that one stands. No sender can ever put anything else before the bound. All the requests up to it are copied out of
+ * their queues by {@link KeySort}.
  *
  * <p>Each sender that the tree names has a request in the round, unless that is cut down to fit in memory. Once those are a
  * fair share of all the senders, the rest are simply looked through. So a round costs what it serves, however many are quiet.
@@ -30,6 +30,8 @@ final class MergeRound {
 
     private final Blocks blocks;
     private final long mostWords;
+    private final int threads;
+    private final RequestSpans spans;
     private final EntryWalk walk = new EntryWalk();
 
     /** What each of the round's runs starts with, and what follows from that. */
@@ -48,7 +50,9 @@ final class MergeRound {
     /** Whether the round looked through all the senders, after which the tree is built again. */
     private boolean swept;
 
-    MergeRound(Blocks blocks, long queueBudgetWords) {
+    MergeRound(Blocks blocks, long queueBudgetWords, int threads) {
+ this.threads = threads;
+ spans = new RequestSpans(blocks);
         this.blocks = blocks;
         mostWords = Math.clamp(queueBudgetWords, 1, MOST_WORDS);
     }
@@ -64,26 +68,18 @@ final class MergeRound {
         long least = tree.winnerUpTo(tree.farthest());
         long leastKey = tree.keyOf(least);
         int rowWords = cutToFit(tree, least, join(tree, least));
+        long greatestKey = findSpans(tree);
         walk.finish();
         BlockPool pool = BlockPool.ofThisThread();
         int[] rows = pool.take(rowWords);
-        long greatestKey = collect(tree, rows);
-
         int requests = rowWords / stride;
         long index = newIndex(requests);
         if (future != null) {
             blocks.mention(index, future);
         }
-        var sort = new KeySort(
-                new KeySort.Rows(rows, requests, stride, longKey, leastKey, greatestKey),
-                blocks.array(index),
-                Blocks.first(index) + Entry.framing(header),
-                pool);
-        for (int i = 0, row = 0; i < joined; row += sizes[i++]) {
-            // Only a wired object can be one of several senders, and its id is an int.
-            sort.deal(row, row + sizes[i], (int) tree.inboxes[ranks[i]].sender);
-        }
-        sort.finish();
+        var keys = new KeySort.Keys(stride, longKey, leastKey, greatestKey);
+        new KeySort(spans, keys, rows, blocks.array(index), Blocks.first(index) + Entry.framing(header), threads).run(pool);
+        removeRequests(tree);
         into.takeSorted(index, requests * KeySort.ENTRY_WORDS, rows, rowWords);
     }
 
@@ -218,18 +214,40 @@ final class MergeRound {
         return tree.entrant(Entry.keyAt(walk.words, request, longKey), rank);
     }
 
-    /** Moves the round's requests into {@code rows} and its senders back into the tree, and returns the greatest key. */
-    private long collect(MergeTree tree, int[] rows) {
-        long greatestKey = Long.MIN_VALUE;
-        for (int i = 0, row = 0; i < joined; row += sizes[i++]) {
-            if (swept) {
-                tree.prefetchFrom(ranks[i]);
-            }
-            Inbox inbox = tree.inboxes[ranks[i]];
+    /** Lists where the round's requests lie, and returns the greatest key. */
+    private long findSpans(MergeTree tree) {
+        spans.clear();
+        long greatest = 0;
+        for (int i = 0; i < joined; i++) {
             if (sizes[i] > 0) {
-                move(tree, inbox, rows, row, row + sizes[i]);
-                inbox.lastKey = Entry.keyAt(rows, row + sizes[i] - stride, longKey);
-                greatestKey = Math.max(greatestKey, inbox.lastKey);
+                findSpans(inboxOf(tree, i), sizes[i]);
+                greatest = Math.max(greatest, lastEntrants[i]);
+            }
+        }
+        return tree.keyOf(greatest);
+    }
+
+    private void findSpans(Inbox inbox, int words) {
+        int left = words;
+        walk.start(inbox);
+        do {
+            if (Entry.isRun(walk.words[walk.at])) {
+                int payload = Entry.payload(walk.words, walk.at);
+                int length = Math.min(left, walk.end - payload);
+                // Only a wired object can be one of several senders, and its id is an int.
+                spans.add(walk.block, payload, length, (int) inbox.sender);
+                left -= length;
+            }
+        } while (left > 0 && walk.advance(inbox));
+    }
+
+    /** Takes the round's requests from their queues, and puts its senders back into the tree. */
+    private void removeRequests(MergeTree tree) {
+        for (int i = 0; i < joined; i++) {
+            if (sizes[i] > 0) {
+                Inbox inbox = inboxOf(tree, i);
+                remove(tree, inbox, sizes[i]);
+                inbox.lastKey = tree.keyOf(lastEntrants[i]);
             }
             if (swept) {
                 var _ = tree.refresh(ranks[i]);
@@ -240,23 +258,28 @@ final class MergeRound {
         if (swept) {
             tree.replayAll();
         }
-        return greatestKey;
     }
 
-    private void move(MergeTree tree, Inbox inbox, int[] rows, int from, int to) {
-        for (int row = from; ; ) {
+    private void remove(MergeTree tree, Inbox inbox, int words) {
+        for (int left = words; ; ) {
             var _ = inbox.futureOfRun();
-            int[] words = inbox.array();
-            int payload = Entry.payload(words, inbox.at);
-            int length = Math.min(to - row, Entry.end(words, inbox.at) - payload);
-            System.arraycopy(words, payload, rows, row, length);
+            int[] entries = inbox.array();
+            int length = Math.min(left, Entry.end(entries, inbox.at) - Entry.payload(entries, inbox.at));
             inbox.removeFromRun(length / stride);
-            row += length;
-            if (row == to) {
+            left -= length;
+            if (left == 0) {
                 return;
             }
             var _ = inbox.nextKey(tree.protocol);
         }
+    }
+
+    /** Returns the inbox of one of the round's senders, for a caller that goes through them in order. */
+    private Inbox inboxOf(MergeTree tree, int sender) {
+        if (swept) {
+            tree.prefetchFrom(ranks[sender]);
+        }
+        return tree.inboxes[ranks[sender]];
     }
 
     /** Returns a block with a run of so many entries of an index, which are still to be filled in. */

@@ -157,7 +157,7 @@ final class StageBenchmark {
         int[] index = sorted.array();
         int[] rows = sorted.rows();
         int first = Entry.payload(index, sorted.at);
-        int end = sorted.prefetchRows(first, Entry.end(index, sorted.at));
+        int end = Entry.end(index, sorted.at);
         for (int at = first; at < end; at += KeySort.ENTRY_WORDS) {
             int row = index[at];
             long folded = Fold.of(Fold.of(history, index[at + 1]), rows[row], rows[row + 1]);
