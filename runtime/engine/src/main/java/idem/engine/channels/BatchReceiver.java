@@ -24,8 +24,7 @@ public final class BatchReceiver {
     private final Subscriptions subscriptions;
     private final Links links;
     private final Tracer tracer;
-    private final List<Cell> mentioned = new ArrayList<>();
-    private long segments;
+    private final SegmentReader reader;
 
     public BatchReceiver(
             ChannelTable channelTable,
@@ -38,11 +37,12 @@ public final class BatchReceiver {
         this.subscriptions = subscriptions;
         this.links = links;
         this.tracer = tracer;
+reader = new SegmentReader(channelTable);
     }
 
     /** Counts the segments that held anything new. */
     public long segments() {
-        return segments;
+        return reader.segments;
     }
 
     /** Takes a batch as {@link BatchWriter} lays it out. Queues take their own share of whatever they will read later. */
@@ -58,13 +58,7 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
-        in.seek(segmentsStart);
-        long leastSlackNs = Long.MAX_VALUE;
-        while (in.position() < segmentsEnd) {
-            Inbox inbox = channelTable.receiving(in.signed(), in.signed(), in.unsigned() != 0);
-            leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            segment(inbox, in, batch, cells);
-        }
+        long leastSlackNs = reader.read(in.seek(segmentsStart), segmentsEnd, batch, cells, nowNs);
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);
         }
@@ -80,7 +74,7 @@ public final class BatchReceiver {
         }
         inbox.hash = endHash;
         inbox.takeCopy(words, from, to, positions);
-        segments++;
+        reader.segments++;
         return true;
     }
 
@@ -101,20 +95,6 @@ public final class BatchReceiver {
             }
         }
         return cells;
-    }
-
-    private void segment(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
-        long start = in.unsigned();
-        int positions = (int) in.unsigned();
-        long startHash = in.getLong();
-        long endHash = in.getLong();
-        for (long left = in.unsigned(); left > 0; left--) {
-            mentioned.add(cells[in.below(cells.length)]);
-        }
-        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
-            segments++;
-        }
-        mentioned.clear();
     }
 
     private void pin(int fromShard, WordCursor in) {

@@ -37,7 +37,7 @@ public final class ChannelTable implements Deliveries {
     final PackedBlocks packedBlocks;
     final EntryReader entryReader = new EntryReader();
     final MergeRound mergeRound;
-    private final Inboxes inboxes = new Inboxes();
+    final Inboxes inboxes = new Inboxes();
     private final CatchUp catchUp;
 
     /** In the order of their making. None is empty. */

@@ -19,6 +19,10 @@ final class Inboxes {
 
     private int size;
 
+    /** It only keeps the JIT from leaving {@link #prefetch} out. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
     int size() {
         return size;
     }
@@ -31,6 +35,21 @@ final class Inboxes {
     @Nullable
     Inbox find(Channel channel) {
         return slots[slotOf(channel)];
+    }
+
+    /** Reads into the cache where the channels with these hashes most likely are. */
+    void prefetch(int[] channelHashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = channelHashes[i] & (slots.length - 1);
+            sum += hashes[slot] + (slots[slot] == null ? 0 : 1);
+        }
+        for (int i = 0; i < count; i++) {
+            int slot = channelHashes[i] & (slots.length - 1);
+            Inbox inbox = slots[hashes[slot] == channelHashes[i] ? slot : after(slot)];
+            sum += inbox == null ? 0 : inbox.touch();
+        }
+        prefetchedSum = sum;
     }
 
     /** Adds an inbox whose channel has none. */

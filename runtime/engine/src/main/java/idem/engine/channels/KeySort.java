@@ -6,13 +6,13 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * A stable sort of requests. It counts the keys into a few times as many buckets, by their top bits, and copies each request to its
- * bucket's place among the <em>rows</em>. It also fills an index: for each request in order of key, where its row starts, and its
- * sender. If the keys are dense, each bucket is one key and that is all. Otherwise each bucket's part of the index is sorted by
- * comparison, which costs little if the keys are spread evenly and no more than {@code n log n} if they aren't.
+ * A stable sort of requests. It copies them end to end, as <em>rows</em>, and fills an index: for each in order of key, where its row
+ * starts, and its sender. It counts the keys into a few times as many buckets, by their top bits. If the keys are dense, each bucket
+ * is one key and that is all. Otherwise each bucket is sorted by comparison, which costs little if the keys are spread evenly and no
+ * more than {@code n log n} if they aren't. Rows that are too many for the cache are then put in order too.
  *
  * <p>Many requests are shared among threads. Each takes a <em>part</em> of the spans, and has places of its own in every bucket, so the
- * order is the same for any number of threads.
+ * order is the same for any number of threads. See journal/wide-merges.md.
  *
  * <p>Each loop has a small method of its own, which the JIT compiles sooner than it would the whole.
  */
@@ -22,35 +22,39 @@ final class KeySort {
     /** So many take about a millisecond, which repays waking a thread. */
     static final int LEAST_REQUESTS_PER_PART = 1 << 16;
 
+    /** Fewer rows are served from the cache in any order. */
+    private static final int LEAST_ORDERED_WORDS = 1 << 20;
+
     private static final int SPARE_BUCKET_BITS = 1;
     private static final int MOST_INSERTED = 24;
 
     private final RequestSpans spans;
+    private final int requests;
     private final int stride;
     private final boolean longKey;
     private final long leastKey;
-    private final int[] rows;
     private final int[] index;
     private final int start;
     private final int shift;
     private final int buckets;
 
-    /** By part and then by bucket: how many requests come before its next one. */
+    /** By part and then by bucket: where its next entry goes in the index. */
     private final int[][] places;
+
+    private int[] rows = BlockPool.NONE;
 
     /** Requests of {@code stride} words, each starting with a key from {@code least} to {@code greatest}. */
     record Keys(int stride, boolean longKey, long least, long greatest) {}
 
-    /** Prepares to fill {@code rows}, and {@code index} from {@code start} on. */
-    KeySort(RequestSpans spans, Keys keys, int[] rows, int[] index, int start, int threads) {
+    /** Prepares to fill {@code index} from {@code start} on. */
+    KeySort(RequestSpans spans, Keys keys, int[] index, int start, int threads) {
         this.spans = spans;
-        this.rows = rows;
         this.index = index;
         this.start = start;
         stride = keys.stride;
         longKey = keys.longKey;
         leastKey = keys.least;
-        int requests = spans.words() / stride;
+        requests = spans.words() / stride;
         places = new int[Math.clamp(requests / LEAST_REQUESTS_PER_PART, 1, threads)][];
         long range = keys.greatest - keys.least;
         int mostShift = Long.SIZE - 1 - bitsOf(requests);
@@ -58,11 +62,13 @@ final class KeySort {
         buckets = (int) (range >> shift) + 1;
     }
 
-    void run(BlockPool pool) {
+    /** Returns the rows, in an array of the pool's. */
+    int[] run(BlockPool pool) {
+        rows = pool.take(spans.words());
         for (int part = 0; part < places.length; part++) {
             places[part] = pool.take(buckets);
         }
-        forEachPart(this::count);
+        forEachPart(this::copyAndCount);
         sizesToPlaces();
         forEachPart(this::deal);
         if (shift > 0) {
@@ -71,6 +77,13 @@ final class KeySort {
         for (int[] spent : places) {
             pool.give(spent);
         }
+        if (spans.words() < LEAST_ORDERED_WORDS) {
+            return rows;
+        }
+        int[] ordered = pool.take(spans.words());
+        forEachPart(part -> order(shareOf(requests, part), shareOf(requests, part + 1), ordered));
+        pool.give(rows);
+        return ordered;
     }
 
     private void forEachPart(IntConsumer work) {
@@ -81,64 +94,86 @@ final class KeySort {
         }
     }
 
+    /** Returns how much of a total goes to the parts before this one. */
+    private int shareOf(int total, int part) {
+        return (int) ((long) total * part / places.length);
+    }
+
     private int firstSpanOf(int part) {
-        return spans.firstAfter((int) ((long) spans.words() * part / places.length));
+        return spans.firstAfter(shareOf(spans.words(), part));
     }
 
-    private long keyAt(int[] words, int request) {
-        return Entry.keyAt(words, request, longKey) - leastKey;
+    private long keyAt(int row) {
+        return Entry.keyAt(rows, row, longKey) - leastKey;
     }
 
-    private void count(int part) {
+    private void copyAndCount(int part) {
+        int first = firstSpanOf(part);
+        int end = firstSpanOf(part + 1);
+        spans.copy(first, end, rows);
         Arrays.fill(places[part], 0, buckets, 0);
-        for (int span = firstSpanOf(part), end = firstSpanOf(part + 1); span < end; span++) {
-            count(spans.array(span), spans.from(span), spans.to(span), places[part]);
-        }
+        count(spans.wordsBefore(first), spans.wordsBefore(end), places[part]);
     }
 
-    private void count(int[] words, int from, int to, int[] sizes) {
-        for (int request = from; request < to; request += stride) {
-            sizes[(int) (keyAt(words, request) >> shift)]++;
+    private void count(int from, int to, int[] sizes) {
+        for (int row = from; row < to; row += stride) {
+            sizes[(int) (keyAt(row) >> shift)] += ENTRY_WORDS;
         }
     }
 
     private void sizesToPlaces() {
-        for (int bucket = 0, place = 0; bucket < buckets; bucket++) {
-            for (int[] sizes : places) {
-                int size = sizes[bucket];
-                sizes[bucket] = place;
-                place += size;
+        int[] first = places[0];
+        for (int bucket = 0, place = start; bucket < buckets; bucket++) {
+            place = exchange(first, bucket, place);
+            for (int part = 1; part < places.length; part++) {
+                place = exchange(places[part], bucket, place);
             }
         }
+    }
+
+    /** Puts a bucket's place where its size was, and returns the place after it. */
+    private static int exchange(int[] sizes, int bucket, int place) {
+        int size = sizes[bucket];
+        sizes[bucket] = place;
+        return place + size;
     }
 
     private void deal(int part) {
         for (int span = firstSpanOf(part), end = firstSpanOf(part + 1); span < end; span++) {
-            deal(spans.array(span), spans.from(span), spans.to(span), spans.sender(span), places[part]);
+            deal(spans.wordsBefore(span), spans.wordsBefore(span + 1), spans.sender(span), places[part]);
         }
     }
 
-    private void deal(int[] words, int from, int to, int sender, int[] next) {
-        for (int request = from; request < to; request += stride) {
-            int place = next[(int) (keyAt(words, request) >> shift)]++;
-            int entry = start + place * ENTRY_WORDS;
-            index[entry] = place * stride;
-            index[entry + 1] = sender;
-            System.arraycopy(words, request, rows, place * stride, stride);
+    private void deal(int from, int to, int sender, int[] next) {
+        for (int row = from; row < to; row += stride) {
+            int bucket = (int) (keyAt(row) >> shift);
+            int place = next[bucket];
+            next[bucket] = place + ENTRY_WORDS;
+            index[place] = row;
+            index[place + 1] = sender;
         }
     }
 
-    /** Sorts a share of the buckets, each of which ends where the last part's requests do. */
+    /** Sorts a share of the buckets, each of which ends where the last part's entries do. */
     private void sortBuckets(int part) {
         int[] ends = places[places.length - 1];
-        int first = (int) ((long) buckets * part / places.length);
-        int last = (int) ((long) buckets * (part + 1) / places.length);
-        for (int bucket = first, from = first == 0 ? 0 : ends[first - 1]; bucket < last; from = ends[bucket++]) {
-            if (ends[bucket] - from > MOST_INSERTED) {
-                sortByTags(start + from * ENTRY_WORDS, start + ends[bucket] * ENTRY_WORDS);
+        int first = shareOf(buckets, part);
+        int end = shareOf(buckets, part + 1);
+        for (int bucket = first, from = first == 0 ? start : ends[first - 1]; bucket < end; from = ends[bucket++]) {
+            if (ends[bucket] - from > MOST_INSERTED * ENTRY_WORDS) {
+                sortByTags(from, ends[bucket]);
             } else {
-                sortByInsertion(start + from * ENTRY_WORDS, start + ends[bucket] * ENTRY_WORDS);
+                sortByInsertion(from, ends[bucket]);
             }
+        }
+    }
+
+    /** Copies the rows of some of the index's entries to where they belong, and has those name them there. */
+    private void order(int from, int to, int[] ordered) {
+        for (int request = from; request < to; request++) {
+            int entry = start + request * ENTRY_WORDS;
+            System.arraycopy(rows, index[entry], ordered, request * stride, stride);
+            index[entry] = request * stride;
         }
     }
 
@@ -146,9 +181,9 @@ final class KeySort {
         for (int entry = from + ENTRY_WORDS; entry < to; entry += ENTRY_WORDS) {
             int row = index[entry];
             int sender = index[entry + 1];
-            long key = keyAt(rows, row);
+            long key = keyAt(row);
             int place = entry;
-            for (; place > from && keyAt(rows, index[place - ENTRY_WORDS]) > key; place -= ENTRY_WORDS) {
+            for (; place > from && keyAt(index[place - ENTRY_WORDS]) > key; place -= ENTRY_WORDS) {
                 index[place] = index[place - ENTRY_WORDS];
                 index[place + 1] = index[place - ENTRY_WORDS + 1];
             }
@@ -159,10 +194,10 @@ final class KeySort {
 
     /** A tag is the bits of a key that its bucket doesn't show, and then its place. The shift is small enough for both to fit. */
     private void sortByTags(int from, int to) {
-        int placeBits = bitsOf(spans.words() / stride);
+        int placeBits = bitsOf(requests);
         int[] dealt = Arrays.copyOfRange(index, from, to);
         long[] tags = new long[dealt.length / ENTRY_WORDS];
-        Arrays.setAll(tags, i -> (keyAt(rows, dealt[i * ENTRY_WORDS]) & ((1L << shift) - 1)) << placeBits | i);
+        Arrays.setAll(tags, i -> (keyAt(dealt[i * ENTRY_WORDS]) & ((1L << shift) - 1)) << placeBits | i);
         Arrays.sort(tags);
         for (int i = 0; i < tags.length; i++) {
             int entry = (int) (tags[i] & ((1L << placeBits) - 1));

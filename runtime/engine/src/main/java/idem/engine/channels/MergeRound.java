@@ -70,15 +70,13 @@ final class MergeRound {
         int rowWords = cutToFit(tree, least, join(tree, least));
         long greatestKey = findSpans(tree);
         walk.finish();
-        BlockPool pool = BlockPool.ofThisThread();
-        int[] rows = pool.take(rowWords);
         int requests = rowWords / stride;
         long index = newIndex(requests);
         if (future != null) {
             blocks.mention(index, future);
         }
         var keys = new KeySort.Keys(stride, longKey, leastKey, greatestKey);
-        new KeySort(spans, keys, rows, blocks.array(index), Blocks.first(index) + Entry.framing(header), threads).run(pool);
+        int[] rows = new KeySort(spans, keys, blocks.array(index), Blocks.first(index) + Entry.framing(header), threads).run(BlockPool.ofThisThread());
         removeRequests(tree);
         into.takeSorted(index, requests * KeySort.ENTRY_WORDS, rows, rowWords);
     }

@@ -48,16 +48,16 @@ final class RequestSpans {
         return found < 0 ? ~found : found;
     }
 
-    int[] array(int span) {
-        return blocks.page(pages[span]);
+    int wordsBefore(int span) {
+        return wordsBefore[span];
     }
 
-    int from(int span) {
-        return starts[span];
-    }
-
-    int to(int span) {
-        return starts[span] + wordsBefore[span + 1] - wordsBefore[span];
+    /** Copies some spans to where they would be if all lay end to end. */
+    void copy(int from, int to, int[] rows) {
+        for (int span = from; span < to; span++) {
+            int row = wordsBefore[span];
+            System.arraycopy(blocks.page(pages[span]), starts[span], rows, row, wordsBefore[span + 1] - row);
+        }
     }
 
     int sender(int span) {

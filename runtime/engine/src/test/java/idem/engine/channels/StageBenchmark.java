@@ -1,5 +1,7 @@
 package idem.engine.channels;
 
+import idem.engine.futures.Cell;
+
 import idem.engine.calls.Fold;
 import idem.engine.calls.Words;
 import idem.engine.wire.ByteSink;
@@ -30,6 +32,7 @@ final class StageBenchmark {
     private static final long QUEUE_BYTES = 64 << 20;
 
     private final ReceivingShard shard = new ReceivingShard(QUEUE_BYTES);
+    private final SegmentReader reader = new SegmentReader(shard.table);
     private final List<Merge> merges = new ArrayList<>();
     private final List<Sender> senders = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -107,22 +110,26 @@ final class StageBenchmark {
         }
         startNs = charge(Stage.HASH, startNs);
         for (Sender sender : some) {
+            out.putSigned(sender.id);
+            out.putSigned(sender.receiver);
+            out.putUnsigned(0);
+            out.putUnsigned(sender.position);
+            out.putUnsigned(sender.positions());
+            out.putLong(sender.startHash);
+            out.putLong(sender.endHash);
+            out.putUnsigned(0);
             out.putUnsigned(sender.words.length);
             int lengthAt = out.size();
             out.putInt(0);
             EntryCodec.pack(sender.words, 0, sender.words.length, out);
             out.setInt(lengthAt, out.size() - lengthAt - Integer.BYTES);
+            sender.position += sender.positions();
         }
         var _ = charge(Stage.PACK, startNs);
         var batch = SharedBytes.of(out.toArray(), 0);
         var in = new ByteSource(batch.array());
         startNs = System.nanoTime();
-        for (Sender sender : some) {
-            var _ = shard.table
-                    .receiving(sender.id, sender.receiver, false)
-                    .take(sender.position, sender.startHash, sender.endHash, sender.positions(), in, batch, List.of());
-            sender.position += sender.positions();
-        }
+        var _ = reader.read(in, batch.length(), batch, new Cell[0], startNs);
         var _ = charge(Stage.ARRIVE, startNs);
     }
 

@@ -1,0 +1,81 @@
+package idem.engine.channels;
+
+import idem.engine.futures.Cell;
+import idem.engine.ports.SharedBytes;
+import idem.engine.wire.ByteSource;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Hands the segments of a batch, as {@link BatchWriter} lays them out, to their inboxes. */
+final class SegmentReader {
+    private static final int SEGMENTS_PREFETCHED = 32;
+
+    /** Fewer inboxes than this are likely to be in the cache. */
+    private static final int LEAST_COLD_INBOXES = 256;
+
+    private final ChannelTable table;
+    private final List<Cell> mentioned = new ArrayList<>();
+    private final int[] channelHashes = new int[SEGMENTS_PREFETCHED];
+
+    /** How many segments have held anything new. */
+    long segments;
+
+    SegmentReader(ChannelTable table) {
+        this.table = table;
+    }
+
+    /** Reads up to {@code end}, and returns the least time that any request will wait, or {@link Long#MAX_VALUE} if there is none. */
+    long read(ByteSource in, int end, SharedBytes batch, Cell[] cells, long nowNs) {
+        long leastSlackNs = Long.MAX_VALUE;
+        for (int count = 0; in.position() < end; count++) {
+            if (count % SEGMENTS_PREFETCHED == 0 && table.inboxes.size() >= LEAST_COLD_INBOXES) {
+                prefetchInboxes(in, end);
+            }
+            Inbox inbox = table.receiving(in.signed(), in.signed(), in.unsigned() != 0);
+            leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
+            readInto(inbox, in, batch, cells);
+        }
+        return leastSlackNs;
+    }
+
+    private void readInto(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
+        long start = in.unsigned();
+        int positions = (int) in.unsigned();
+        long startHash = in.getLong();
+        long endHash = in.getLong();
+        for (long left = in.unsigned(); left > 0; left--) {
+            mentioned.add(cells[in.below(cells.length)]);
+        }
+        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
+            segments++;
+        }
+        mentioned.clear();
+    }
+
+    /** Looks ahead at the next few segments' channels, so that the cache misses of finding their inboxes overlap. */
+    private void prefetchInboxes(ByteSource in, int end) {
+        int start = in.position();
+        int count = 0;
+        for (; count < SEGMENTS_PREFETCHED && in.position() < end; count++) {
+            channelHashes[count] = Channel.hashOf(in.signed(), in.signed(), in.unsigned() != 0);
+            skip(in);
+        }
+        in.seek(start);
+        table.inboxes.prefetch(channelHashes, count);
+    }
+
+    /** Moves past what {@link #readInto} would read. */
+    private static void skip(ByteSource in) {
+        skipNumbers(in, 2);
+        in.seek(in.position() + 2 * Long.BYTES);
+        skipNumbers(in, in.unsigned() + 1);
+        int packedBytes = in.getInt();
+        in.seek(in.position() + packedBytes);
+    }
+
+    private static void skipNumbers(ByteSource in, long count) {
+        for (long left = count; left > 0; left--) {
+            var _ = in.unsigned();
+        }
+    }
+}
