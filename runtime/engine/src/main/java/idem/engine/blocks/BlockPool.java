@@ -18,7 +18,8 @@ public final class BlockPool {
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
 
     /** No array of more than 2 to this power is kept. A large heap has room for the rounds of a merge with thousands of senders. */
-    private static final int MOST_SHIFT = Math.clamp(Long.numberOfTrailingZeros(Long.highestOneBit(MOST_WORDS / 2)), 20, 24);
+    private static final int MOST_SHIFT =
+            Math.clamp(Long.numberOfTrailingZeros(Long.highestOneBit(MOST_WORDS / 2)), 20, 24);
 
     private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
     private final int[] counts = new int[MOST_SHIFT + 1];

@@ -12,8 +12,6 @@ import idem.engine.trace.Tracer;
 import idem.engine.wire.ByteSource;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.WordCursor;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Applies the batches that other shards' {@link BatchAssembler} made. */
 public final class BatchReceiver {
@@ -37,7 +35,7 @@ public final class BatchReceiver {
         this.subscriptions = subscriptions;
         this.links = links;
         this.tracer = tracer;
-reader = new SegmentReader(channelTable);
+        reader = new SegmentReader(channelTable);
     }
 
     /** Counts the segments that held anything new. */

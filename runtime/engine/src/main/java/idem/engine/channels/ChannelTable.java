@@ -8,8 +8,12 @@ import idem.engine.futures.FutureTable;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -45,6 +49,9 @@ public final class ChannelTable implements Deliveries {
 
     private final SequencedSet<InboxGroup> groupsWithRoom = new LinkedHashSet<>();
 
+    /** By their senders' shard: the inboxes whose credit will soon be due. */
+    private final Map<Integer, List<Inbox>> nearlyDue = new HashMap<>();
+
     /** How many words have come, on all channels together. */
     long receivedWords;
 
@@ -76,7 +83,7 @@ public final class ChannelTable implements Deliveries {
             Blocks blocks,
             BatchAssembler dispatch,
             long queueBudgetBytes,
- int threads,
+            int threads,
             LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.shard = shard;
@@ -269,6 +276,27 @@ public final class ChannelTable implements Deliveries {
         }
     }
 
+    /**
+     * Hears that an inbox's credit is due, or soon will be. A batch costs as much as dozens of its notes, so credit that is due takes
+     * along all that will soon be due to the same shard.
+     */
+    void reviewCredit(Inbox inbox) {
+        List<Inbox> company = companyOf(inbox);
+        if (company != null && !inbox.awaitsCompany) {
+            company.add(inbox);
+        }
+        inbox.awaitsCompany = true;
+        if (inbox.consumed < inbox.creditAt) {
+            return;
+        }
+        if (company == null) {
+            inbox.giveCredit();
+        } else {
+            company.forEach(Inbox::giveCredit);
+            company.clear();
+        }
+    }
+
     /** Invites a window of words past {@code consumed}, and returns after how many more that is due again. */
     long credit(Inbox inbox, long consumed) {
         // Half of the budget is shared evenly and half by traffic, since a busy channel uses its window up soonest.
@@ -308,6 +336,15 @@ public final class ChannelTable implements Deliveries {
 
     FutureTable futures() {
         return futures;
+    }
+
+    /** Returns null if the inbox's credit needs no batch, or if it is a child's, which may be dropped while it waits. */
+    private @Nullable List<Inbox> companyOf(Inbox inbox) {
+        if (inbox.replies || inbox.isSorted() || ObjectIds.isChild(inbox.sender) || ObjectIds.isChild(inbox.receiver)) {
+            return null;
+        }
+        int senderShard = shardOf.applyAsInt(inbox.sender);
+        return senderShard == shard ? null : nearlyDue.computeIfAbsent(senderShard, _ -> new ArrayList<>());
     }
 
     private InboxGroup groupWithRoom() {

@@ -28,6 +28,9 @@ public final class Inbox extends BlockQueue {
     /** Keeping a shorter segment packed would cost more than unpacking it does. */
     private static final int LEAST_PACKED_WORDS = 64;
 
+    /** Credit may be given so many words before it is due. */
+    private static final int EARLY_CREDIT_WORDS = ChannelTable.LEAST_WINDOW_WORDS / 4;
+
     private static final int NOBODY = -1;
 
     private final ChannelTable table;
@@ -51,6 +54,9 @@ public final class Inbox extends BlockQueue {
 
     /** The sender gets more credit once words have been consumed up to here. */
     long creditAt = ChannelTable.LEAST_WINDOW_WORDS / 2;
+
+    /** Whether that is so near that the credit should go with any other for the sender's shard. */
+    boolean awaitsCompany;
 
     /** The limit of the last credit that this incarnation sent to another shard, if any, and when it did. */
     long invited;
@@ -295,6 +301,15 @@ public final class Inbox extends BlockQueue {
         return overlap < positions;
     }
 
+    void giveCredit() {
+        group.changed = true;
+        awaitsCompany = false;
+        creditAt = consumed + table.credit(this, consumed);
+        if (discarding) {
+            table.tellOfHalt(this);
+        }
+    }
+
     /** Compares what the sender has sent, up to the end of what has come. */
     void requireHash(long sendersHash) {
         if (sendersHash != hash) {
@@ -427,11 +442,8 @@ public final class Inbox extends BlockQueue {
             rows = BlockPool.NONE;
             rowWords = 0;
         }
-        if (consumed >= creditAt) {
-            creditAt = consumed + table.credit(this, consumed);
-            if (discarding) {
-                table.tellOfHalt(this);
-            }
+        if (consumed >= creditAt - (awaitsCompany ? 0 : EARLY_CREDIT_WORDS)) {
+            table.reviewCredit(this);
         }
     }
 }

@@ -9,21 +9,22 @@ import java.util.stream.IntStream;
  * A stable sort of requests. It copies them end to end, as <em>rows</em>, and fills an index: for each in order of key, where its row
  * starts, and its sender. It counts the keys into a few times as many buckets, by their top bits. If the keys are dense, each bucket
  * is one key and that is all. Otherwise each bucket is sorted by comparison, which costs little if the keys are spread evenly and no
- * more than {@code n log n} if they aren't. Rows that are too many for the cache are then put in order too.
+ * more than {@code n log n} if they aren't.
  *
- * <p>Many requests are shared among threads. Each takes a <em>part</em> of the spans, and has places of its own in every bucket, so the
- * order is the same for any number of threads. See journal/wide-merges.md.
+ * <p>If the requests are too many for the cache, the sort is <em>large</em>. It then copies each straight to its bucket, so that they are
+ * served as they lie, and it shares that work among threads. Each takes a <em>part</em> of the spans, and has places of its own in every
+ * bucket, so the order is the same for any number of threads. See journal/wide-merges.md.
  *
  * <p>Each loop has a small method of its own, which the JIT compiles sooner than it would the whole.
  */
 final class KeySort {
     static final int ENTRY_WORDS = 2;
 
-    /** So many take about a millisecond, which repays waking a thread. */
-    static final int LEAST_REQUESTS_PER_PART = 1 << 16;
+    /** Fewer rows are served from the cache, in any order. */
+    static final int LEAST_LARGE_WORDS = 2 << 20;
 
-    /** Fewer rows are served from the cache in any order. */
-    private static final int LEAST_ORDERED_WORDS = 1 << 20;
+    /** So many take a millisecond or two, which repays waking a thread. */
+    private static final int LEAST_PART_WORDS = 256 << 10;
 
     private static final int SPARE_BUCKET_BITS = 1;
     private static final int MOST_INSERTED = 24;
@@ -35,10 +36,11 @@ final class KeySort {
     private final long leastKey;
     private final int[] index;
     private final int start;
+    private final boolean large;
     private final int shift;
     private final int buckets;
 
-    /** By part and then by bucket: where its next entry goes in the index. */
+    /** By part and then by bucket: how many requests come before its next one. */
     private final int[][] places;
 
     private int[] rows = BlockPool.NONE;
@@ -55,7 +57,8 @@ final class KeySort {
         longKey = keys.longKey;
         leastKey = keys.least;
         requests = spans.words() / stride;
-        places = new int[Math.clamp(requests / LEAST_REQUESTS_PER_PART, 1, threads)][];
+        large = spans.words() >= LEAST_LARGE_WORDS;
+        places = new int[large ? Math.min(spans.words() / LEAST_PART_WORDS, threads) : 1][];
         long range = keys.greatest - keys.least;
         int mostShift = Long.SIZE - 1 - bitsOf(requests);
         shift = Math.clamp(bitsOf(range) - bitsOf(requests / places.length) - SPARE_BUCKET_BITS, 0, mostShift);
@@ -68,7 +71,7 @@ final class KeySort {
         for (int part = 0; part < places.length; part++) {
             places[part] = pool.take(buckets);
         }
-        forEachPart(this::copyAndCount);
+        forEachPart(this::count);
         sizesToPlaces();
         forEachPart(this::deal);
         if (shift > 0) {
@@ -77,13 +80,7 @@ final class KeySort {
         for (int[] spent : places) {
             pool.give(spent);
         }
-        if (spans.words() < LEAST_ORDERED_WORDS) {
-            return rows;
-        }
-        int[] ordered = pool.take(spans.words());
-        forEachPart(part -> order(shareOf(requests, part), shareOf(requests, part + 1), ordered));
-        pool.give(rows);
-        return ordered;
+        return rows;
     }
 
     private void forEachPart(IntConsumer work) {
@@ -107,23 +104,31 @@ final class KeySort {
         return Entry.keyAt(rows, row, longKey) - leastKey;
     }
 
-    private void copyAndCount(int part) {
-        int first = firstSpanOf(part);
-        int end = firstSpanOf(part + 1);
-        spans.copy(first, end, rows);
-        Arrays.fill(places[part], 0, buckets, 0);
-        count(spans.wordsBefore(first), spans.wordsBefore(end), places[part]);
+    private int bucketOf(int[] words, int request) {
+        return (int) ((Entry.keyAt(words, request, longKey) - leastKey) >> shift);
     }
 
-    private void count(int from, int to, int[] sizes) {
-        for (int row = from; row < to; row += stride) {
-            sizes[(int) (keyAt(row) >> shift)] += ENTRY_WORDS;
+    private void count(int part) {
+        Arrays.fill(places[part], 0, buckets, 0);
+        if (!large) {
+            spans.copyTo(rows);
+            count(rows, 0, spans.words(), places[part]);
+            return;
+        }
+        for (int span = firstSpanOf(part), end = firstSpanOf(part + 1); span < end; span++) {
+            count(spans.array(span), spans.from(span), spans.to(span), places[part]);
+        }
+    }
+
+    private void count(int[] words, int from, int to, int[] sizes) {
+        for (int request = from; request < to; request += stride) {
+            sizes[bucketOf(words, request)]++;
         }
     }
 
     private void sizesToPlaces() {
         int[] first = places[0];
-        for (int bucket = 0, place = start; bucket < buckets; bucket++) {
+        for (int bucket = 0, place = 0; bucket < buckets; bucket++) {
             place = exchange(first, bucket, place);
             for (int part = 1; part < places.length; part++) {
                 place = exchange(places[part], bucket, place);
@@ -140,40 +145,48 @@ final class KeySort {
 
     private void deal(int part) {
         for (int span = firstSpanOf(part), end = firstSpanOf(part + 1); span < end; span++) {
-            deal(spans.wordsBefore(span), spans.wordsBefore(span + 1), spans.sender(span), places[part]);
-        }
-    }
-
-    private void deal(int from, int to, int sender, int[] next) {
-        for (int row = from; row < to; row += stride) {
-            int bucket = (int) (keyAt(row) >> shift);
-            int place = next[bucket];
-            next[bucket] = place + ENTRY_WORDS;
-            index[place] = row;
-            index[place + 1] = sender;
-        }
-    }
-
-    /** Sorts a share of the buckets, each of which ends where the last part's entries do. */
-    private void sortBuckets(int part) {
-        int[] ends = places[places.length - 1];
-        int first = shareOf(buckets, part);
-        int end = shareOf(buckets, part + 1);
-        for (int bucket = first, from = first == 0 ? start : ends[first - 1]; bucket < end; from = ends[bucket++]) {
-            if (ends[bucket] - from > MOST_INSERTED * ENTRY_WORDS) {
-                sortByTags(from, ends[bucket]);
+            if (large) {
+                dealRequests(spans.array(span), spans.from(span), spans.to(span), spans.sender(span), places[part]);
             } else {
-                sortByInsertion(from, ends[bucket]);
+                dealEntries(spans.wordsBefore(span), spans.wordsBefore(span + 1), spans.sender(span), places[part]);
             }
         }
     }
 
-    /** Copies the rows of some of the index's entries to where they belong, and has those name them there. */
-    private void order(int from, int to, int[] ordered) {
-        for (int request = from; request < to; request++) {
-            int entry = start + request * ENTRY_WORDS;
-            System.arraycopy(rows, index[entry], ordered, request * stride, stride);
-            index[entry] = request * stride;
+    private void dealEntries(int from, int to, int sender, int[] next) {
+        for (int row = from; row < to; row += stride) {
+            enter(next[bucketOf(rows, row)]++, row, sender);
+        }
+    }
+
+    private void dealRequests(int[] words, int from, int to, int sender, int[] next) {
+        for (int request = from; request < to; request += stride) {
+            int place = next[bucketOf(words, request)]++;
+            enter(place, place * stride, sender);
+            System.arraycopy(words, request, rows, place * stride, stride);
+        }
+    }
+
+    private void enter(int place, int row, int sender) {
+        index[entryAt(place)] = row;
+        index[entryAt(place) + 1] = sender;
+    }
+
+    private int entryAt(int place) {
+        return start + place * ENTRY_WORDS;
+    }
+
+    /** Sorts a share of the buckets, each of which ends where the last part's requests do. */
+    private void sortBuckets(int part) {
+        int[] ends = places[places.length - 1];
+        int first = shareOf(buckets, part);
+        int end = shareOf(buckets, part + 1);
+        for (int bucket = first, from = first == 0 ? 0 : ends[first - 1]; bucket < end; from = ends[bucket++]) {
+            if (ends[bucket] - from > MOST_INSERTED) {
+                sortByTags(entryAt(from), entryAt(ends[bucket]));
+            } else {
+                sortByInsertion(entryAt(from), entryAt(ends[bucket]));
+            }
         }
     }
 

@@ -51,8 +51,8 @@ final class MergeRound {
     private boolean swept;
 
     MergeRound(Blocks blocks, long queueBudgetWords, int threads) {
- this.threads = threads;
- spans = new RequestSpans(blocks);
+        this.threads = threads;
+        spans = new RequestSpans(blocks);
         this.blocks = blocks;
         mostWords = Math.clamp(queueBudgetWords, 1, MOST_WORDS);
     }
@@ -76,7 +76,8 @@ final class MergeRound {
             blocks.mention(index, future);
         }
         var keys = new KeySort.Keys(stride, longKey, leastKey, greatestKey);
-        int[] rows = new KeySort(spans, keys, blocks.array(index), Blocks.first(index) + Entry.framing(header), threads).run(BlockPool.ofThisThread());
+        int[] rows = new KeySort(spans, keys, blocks.array(index), Blocks.first(index) + Entry.framing(header), threads)
+                .run(BlockPool.ofThisThread());
         removeRequests(tree);
         into.takeSorted(index, requests * KeySort.ENTRY_WORDS, rows, rowWords);
     }

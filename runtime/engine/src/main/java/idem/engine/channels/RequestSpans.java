@@ -52,12 +52,22 @@ final class RequestSpans {
         return wordsBefore[span];
     }
 
-    /** Copies some spans to where they would be if all lay end to end. */
-    void copy(int from, int to, int[] rows) {
-        for (int span = from; span < to; span++) {
-            int row = wordsBefore[span];
-            System.arraycopy(blocks.page(pages[span]), starts[span], rows, row, wordsBefore[span + 1] - row);
+    void copyTo(int[] rows) {
+        for (int span = 0; span < count; span++) {
+            System.arraycopy(array(span), from(span), rows, wordsBefore[span], to(span) - from(span));
         }
+    }
+
+    int[] array(int span) {
+        return blocks.page(pages[span]);
+    }
+
+    int from(int span) {
+        return starts[span];
+    }
+
+    int to(int span) {
+        return starts[span] + wordsBefore[span + 1] - wordsBefore[span];
     }
 
     int sender(int span) {

@@ -22,10 +22,13 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
 
     /** Partitions the graph in which {@code sendersByObject.get(i)} are the ids of those who can call object i. */
     public static Partition of(List<int[]> sendersByObject, int wantedShards, int nodes) {
+        return of(new Graph(sendersByObject), wantedShards, nodes);
+    }
+
+    static Partition of(Graph graph, int wantedShards, int nodes) {
         if (wantedShards < 1) {
             throw new IllegalArgumentException("a run needs a shard, but " + wantedShards + " were asked for");
         }
-        Graph graph = new Graph(sendersByObject);
         int[] shardOf = new int[graph.size()];
         if (graph.size() <= wantedShards) {
             Arrays.setAll(shardOf, object -> object);

@@ -9,6 +9,8 @@ import java.util.List;
  * batches. But objects that call each other wait for each other, so each of their requests that crosses is a packet of its
  * own, or nearly, and a hop that the run waits for. And each link between two shards needs a batch in each round of the
  * program, even if that holds only marks. That is most of a round's cost where links are about as many as objects.
+ *
+ * <p>In a <em>shuffle</em>, each shard has many objects but sends to many other shards. That gets shards of a middle size.
  */
 public final class ShardGranularity {
     /** Large shards must keep at least one reference in this many from crossing. */
@@ -23,23 +25,42 @@ public final class ShardGranularity {
     /** A shard with fewer objects is too coarse to be as heavy as the others. */
     private static final int LEAST_OBJECTS = 4;
 
+    /** With so many links for each shard, they grow as the square of the shards, and a slice ends in many small batches. */
+    private static final int LINKS_IN_SHUFFLE = 4;
+
     private ShardGranularity() {}
 
-    /** Returns {@code few} or {@code many}, for a graph as {@link Partition#of} takes it, with its senders ascending. */
-    public static int choose(List<int[]> sendersByObject, int few, int many) {
+
+    /** Returns one of three rising numbers of shards, for a graph as {@link Partition#of} takes it, with its senders ascending. */
+    public static int choose(List<int[]> sendersByObject, int few, int forShuffle, int many) {
         Graph graph = new Graph(sendersByObject);
+        if (suitsFew(graph, few, many)) {
+            return few;
+        }
+        return forShuffle < many && isShuffle(graph, many) ? forShuffle : many;
+    }
+
+    private static boolean isShuffle(Graph graph, int many) {
+        if (graph.size() < (long) SCANTY * many) {
+            return false;
+        }
+        Partition small = Partition.of(graph, many, 1);
+        return graph.links(small.shardOf()) >= (long) LINKS_IN_SHUFFLE * small.shards();
+    }
+
+    private static boolean suitsFew(Graph graph, int few, int many) {
         long enough = graph.edges() / WORTHWHILE;
         boolean linksMatter = graph.size() >= (long) LEAST_OBJECTS * few
                 && (graph.edges() >= (long) DENSE * graph.size() || graph.size() < (long) SCANTY * many);
         if (few >= many || (!linksMatter && graph.mutualWithin(new int[graph.size()]) <= enough)) {
-            return many;
+            return false;
         }
-        int[] large = Partition.of(sendersByObject, few, 1).shardOf();
-        int[] small = Partition.of(sendersByObject, many, 1).shardOf();
+        int[] large = Partition.of(graph, few, 1).shardOf();
+        int[] small = Partition.of(graph, many, 1).shardOf();
         boolean keepsCalls = graph.mutualWithin(large) - graph.mutualWithin(small) > enough;
         // One link a shard is the least that any connected graph has, and says nothing of rounds.
         long worthwhileLinks = Math.max(graph.size() / 2, 3L * (many - few) / 2);
         boolean savesLinks = linksMatter && graph.links(small) - graph.links(large) > worthwhileLinks;
-        return keepsCalls || savesLinks ? few : many;
+        return keepsCalls || savesLinks;
     }
 }

@@ -64,7 +64,9 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         List<int[]> senders = sendersIn(program);
         int[] started =
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
-        int wanted = ShardGranularity.choose(senders, few, many);
+        // A lost node's work can still spread, and each core has a shard to turn to while another waits.
+        int forShuffle = Math.min(many, Math.max(2 * cores, cores + (SHARDS_PER_CORE - 1) * Math.max(nodes, 1)));
+        int wanted = ShardGranularity.choose(senders, few, forShuffle, many);
         Together together = wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
                 ? Together.ALL
                 : Colocation.suits(senders, started, cores / Math.max(nodes, 1)) ? Together.FILLED : Together.NONE;

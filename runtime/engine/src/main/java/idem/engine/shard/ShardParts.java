@@ -84,7 +84,7 @@ final class ShardParts {
                 blocks,
                 dispatch,
                 world.tuning().queueBytes(),
- world.tuning().paging().threads(),
+                world.tuning().paging().threads(),
                 world.nanoClock());
         sends = new SendTable(
                 index,

@@ -66,7 +66,15 @@ final class ReceivingShard {
     ReceivingShard(long queueBytes) {
         this.queueBytes = queueBytes;
         var futures = new FutureTable(VALUES, new SharedParts(), _ -> true, deaf(FutureTable.Listener.class), _ -> {});
-        table = new ChannelTable(0, _ -> 0, futures, blocks, null, queueBytes, Runtime.getRuntime().availableProcessors(), () -> 0);
+        table = new ChannelTable(
+                0,
+                _ -> 0,
+                futures,
+                blocks,
+                null,
+                queueBytes,
+                Runtime.getRuntime().availableProcessors(),
+                () -> 0);
         table.tell(deaf(ChannelTable.Receivers.class), deaf(Senders.class));
     }
 

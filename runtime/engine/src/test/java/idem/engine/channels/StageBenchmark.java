@@ -1,12 +1,11 @@
 package idem.engine.channels;
 
-import idem.engine.futures.Cell;
-
 import idem.engine.calls.Fold;
 import idem.engine.calls.Words;
+import idem.engine.futures.Cell;
+import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
-import idem.engine.ports.SharedBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -139,7 +138,8 @@ final class StageBenchmark {
         words[0] = Entry.runHeader(0, STRIDE, false);
         words[1] = count * STRIDE;
         int at = 2;
-        for (int key : random.ints(count, period * keys, (period + 1) * keys).sorted().toArray()) {
+        for (int key :
+                random.ints(count, period * keys, (period + 1) * keys).sorted().toArray()) {
             words[at] = key;
             words[at + 1] = key / 100;
             Words.setDouble(words, at + 2, random.nextDouble(1e6));

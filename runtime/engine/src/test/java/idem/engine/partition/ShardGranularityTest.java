@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardGranularityTest {
     private static final int FEW = 32;
+    private static final int FOR_SHUFFLE = 72;
     private static final int MANY = 192;
 
     /** Objects in a ring, each of which is called by those at the given distances. */
@@ -20,7 +21,7 @@ class ShardGranularityTest {
                         .sorted()
                         .toArray())
                 .toList();
-        return ShardGranularity.choose(graph, FEW, MANY);
+        return ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY);
     }
 
     @Test
@@ -44,17 +45,22 @@ class ShardGranularityTest {
     }
 
     @Test
-    void theyKeepSmallOnesIfTheyAreTooFewToBalanceOrTooManyForLinksToMatter() {
+    void theyKeepSmallOnesIfTheyAreTooFewToBalance() {
         assertThat(shardsForMerges(40, 32)).isEqualTo(MANY);
-        assertThat(shardsForMerges(40_000, 32)).isEqualTo(MANY);
+    }
+
+    @Test
+    void theyGetShardsOfAMiddleSizeIfTheyAreManyMoreThanTheLinks() {
+        assertThat(shardsForMerges(40_000, 32)).isEqualTo(FOR_SHUFFLE);
+        assertThat(shardsForMerges(40_000, 1)).isEqualTo(MANY);
     }
 
     @Test
     void aFewHundredThatAreToldOfEachRoundGetLargeShardsOnlyIfTheyAlsoFeedAMerge() {
         List<int[]> graph = new ArrayList<>(Collections.nCopies(401, new int[] {0}));
-        assertThat(ShardGranularity.choose(graph, FEW, MANY)).isEqualTo(MANY);
+        assertThat(ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY)).isEqualTo(MANY);
         graph.add(IntStream.range(0, 401).toArray());
-        assertThat(ShardGranularity.choose(graph, FEW, MANY)).isEqualTo(FEW);
+        assertThat(ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY)).isEqualTo(FEW);
     }
 
     private static int shardsForMerges(int senders, int merges) {
@@ -62,7 +68,7 @@ class ShardGranularityTest {
         List<int[]> graph = IntStream.range(0, senders + merges)
                 .mapToObj(object -> object < senders ? new int[0] : all)
                 .toList();
-        return ShardGranularity.choose(graph, FEW, MANY);
+        return ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY);
     }
 
     @Test

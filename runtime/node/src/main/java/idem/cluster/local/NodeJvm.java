@@ -64,7 +64,7 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,idem.engine.tasks.TaskQueue::conclude",
             "-XX:CompileCommand=dontinline,idem.engine.futures.FutureTable::reply",
             "-XX:CompileCommand=dontinline,idem.engine.channels.Merge::next",
-            "-XX:CompileCommand=dontinline,idem.engine.channels.ChannelTable::credit",
+            "-XX:CompileCommand=dontinline,idem.engine.channels.ChannelTable::reviewCredit",
             "-XX:CompileCommand=dontinline,idem.engine.trace.TimeSheet::look",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphWriter::writeReference",
             "-XX:CompileCommand=dontinline,idem.engine.snapshot.GraphWriter::writeHead",
