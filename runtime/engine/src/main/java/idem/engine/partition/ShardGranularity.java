@@ -26,10 +26,9 @@ public final class ShardGranularity {
     private static final int LEAST_OBJECTS = 4;
 
     /** With so many links for each shard, they grow as the square of the shards, and a slice ends in many small batches. */
-    private static final int LINKS_IN_SHUFFLE = 4;
+    private static final int LINKS_IN_SHUFFLE = 12;
 
     private ShardGranularity() {}
-
 
     /** Returns one of three rising numbers of shards, for a graph as {@link Partition#of} takes it, with its senders ascending. */
     public static int choose(List<int[]> sendersByObject, int few, int forShuffle, int many) {

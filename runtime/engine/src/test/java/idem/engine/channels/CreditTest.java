@@ -38,6 +38,8 @@ class CreditTest {
     }
 
     private long[] invited() {
-        return IntStream.range(0, 4).mapToLong(sender -> shard.inbox(sender).invited).toArray();
+        return IntStream.range(0, 4)
+                .mapToLong(sender -> shard.inbox(sender).invited)
+                .toArray();
     }
 }

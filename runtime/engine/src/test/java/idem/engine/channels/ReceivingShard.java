@@ -19,6 +19,11 @@ import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.engine.trace.NodeTrace;
+import idem.engine.trace.RunClock;
+import idem.engine.trace.ShardOrigin;
+import idem.engine.trace.Tracer;
+import idem.engine.trace.WaitKind;
 import idem.engine.wire.ByteSink;
 import idem.engine.wire.ByteSource;
 import idem.engine.wire.WordBuffer;
@@ -30,10 +35,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 
 /** The receiving ends of one shard, with nothing around them. Tests put requests in, serve them, and take checkpoints. */
-@SuppressWarnings("NullAway") // All its senders count as local, so nothing needs a batch.
+@SuppressWarnings("NullAway") // It sends no batch.
 final class ReceivingShard {
     static final long RECEIVER = 1_000_000;
     static final int NO_FUTURE = -1;
@@ -64,14 +70,22 @@ final class ReceivingShard {
     }
 
     ReceivingShard(long queueBytes) {
+        this(queueBytes, _ -> 0);
+    }
+
+    /** Makes shard 0. What it has for other shards is never sent. */
+    ReceivingShard(long queueBytes, LongToIntFunction shardOf) {
         this.queueBytes = queueBytes;
         var futures = new FutureTable(VALUES, new SharedParts(), _ -> true, deaf(FutureTable.Listener.class), _ -> {});
+        var tracer = new Tracer(
+                new NodeTrace(0, new RunClock(() -> 0)), null, new ShardOrigin(WaitKind.CORE, 0, 0), () -> null);
+        var assembler = new BatchAssembler(0, null, tracer);
         table = new ChannelTable(
                 0,
-                _ -> 0,
+                shardOf,
                 futures,
                 blocks,
-                null,
+                assembler,
                 queueBytes,
                 Runtime.getRuntime().availableProcessors(),
                 () -> 0);

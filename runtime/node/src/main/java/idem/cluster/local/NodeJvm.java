@@ -177,6 +177,10 @@ public final class NodeJvm {
     private static List<String> roomy(int heapMiB, int cores, boolean ownMachine) {
         List<String> options =
                 new ArrayList<>(cores == 1 ? oneCoreHeap(heapMiB, ownMachine) : sharedHeap(heapMiB, cores));
+        if (cores == 1 || ownMachine) {
+            // On a new machine, most of a long pause goes on touching memory for the first time.
+            options.add("-XX:+AlwaysPreTouch");
+        }
         options.addAll(List.of(
                 "-XX:-UseAdaptiveSizePolicy",
                 // What survives twice is state, or an array that will be used again.
@@ -190,7 +194,7 @@ public final class NodeJvm {
      */
     private static List<String> oneCoreHeap(int heapMiB, boolean ownMachine) {
         int touchedMiB = ownMachine ? Math.min(heapMiB / 3 * 2, OWN_TOUCHED_MIB) : LOCAL_TOUCHED_MIB;
-        return List.of("-Xms" + touchedMiB + "m", "-Xmn40m", "-XX:+AlwaysPreTouch", "-XX:MinHeapFreeRatio=10");
+        return List.of("-Xms" + touchedMiB + "m", "-Xmn40m", "-XX:MinHeapFreeRatio=10");
     }
 
     private static List<String> sharedHeap(int heapMiB, int cores) {

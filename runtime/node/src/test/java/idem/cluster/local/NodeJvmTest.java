@@ -12,4 +12,10 @@ class NodeJvmTest {
         assertThat(NodeJvm.options(1200, 1, true, List.of())).contains("-Xms800m");
         assertThat(NodeJvm.options(2800, 1, false, List.of())).contains("-Xms320m");
     }
+
+    @Test
+    void soDoesAMachineOfSeveralCores() {
+        assertThat(NodeJvm.options(22_000, 8, true, List.of())).contains("-Xms6144m", "-XX:+AlwaysPreTouch");
+        assertThat(NodeJvm.options(22_000, 8, false, List.of())).doesNotContain("-XX:+AlwaysPreTouch");
+    }
 }

@@ -84,8 +84,8 @@ class SocketsTest {
     @Test
     void aDialThatClosingOvertakesGivesNettyNoSocket() throws IOException {
         List<Address> down = FreePorts.onLoopback(1);
-        try (var links = new TcpLinks(ClusterConfig.onLoopback(down), null, 1, HEAP_BYTES);
-                var sockets = new Sockets(null, 1)) {
+        try (var links = new TcpLinks(ClusterConfig.onLoopback(down), null, 1, HEAP_BYTES)) {
+            var sockets = new Sockets(null, 1);
             EventLoop loop = sockets.nextLoop();
             List<String> calls = new ArrayList<>();
             InvocationHandler closeFirst = (_, method, arguments) -> {
