@@ -18,7 +18,7 @@ on 32 cores without AVX-512, in the order given. The machine grew quieter as the
 
 Lingering saved a seventh of the writes and no time, since a write already averaged 50 KB.
 
-**Decision.** A graph with twelve links or more for each shard gets one shard for each core and five more for each node, or two for each core if that is more. A node of one core keeps its six, so a lost node's work spreads as before.
+**Decision.** A graph with ten links or more for each shard gets one shard for each core and five more for each node, or two for each core if that is more. A node of one core keeps its six, so a lost node's work spreads as before.
 Other graphs keep six for each core, since their links don't multiply, and small shards balance better.
 
 ## Credit in company

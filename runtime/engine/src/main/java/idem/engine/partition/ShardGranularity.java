@@ -26,7 +26,7 @@ public final class ShardGranularity {
     private static final int LEAST_OBJECTS = 4;
 
     /** With so many links for each shard, they grow as the square of the shards, and a slice ends in many small batches. */
-    private static final int LINKS_IN_SHUFFLE = 12;
+    private static final int LINKS_IN_SHUFFLE = 10;
 
     private ShardGranularity() {}
 

@@ -104,7 +104,8 @@ public final class Node implements AutoCloseable {
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
                 data.enter(noted);
             }
-            int threads = Math.clamp(settings.cores() / 4, 1, 8);
+            // A virtual machine may spend several ns on each byte, so a fast link needs many cores.
+            int threads = settings.cores() < 8 ? 1 : Math.min(settings.cores() / 2, 8);
             transport = Transport.listen(
                     settings.config().in(data.era()),
                     settings.address(),
