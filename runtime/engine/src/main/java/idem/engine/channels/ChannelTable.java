@@ -8,8 +8,12 @@ import idem.engine.futures.FutureTable;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -37,13 +41,16 @@ public final class ChannelTable implements Deliveries {
     final PackedBlocks packedBlocks;
     final EntryReader entryReader = new EntryReader();
     final MergeRound mergeRound;
-    private final Inboxes inboxes = new Inboxes();
+    final Inboxes inboxes = new Inboxes();
     private final CatchUp catchUp;
 
     /** In the order of their making. None is empty. */
     private final SequencedSet<InboxGroup> groups = new LinkedHashSet<>();
 
     private final SequencedSet<InboxGroup> groupsWithRoom = new LinkedHashSet<>();
+
+    /** By their senders' shard: the inboxes whose credit will soon be due. */
+    private final Map<Integer, List<Inbox>> nearlyDue = new HashMap<>();
 
     /** How many words have come, on all channels together. */
     long receivedWords;
@@ -68,7 +75,7 @@ public final class ChannelTable implements Deliveries {
         boolean isReleased(long child);
     }
 
-    /** Makes a table whose receivers invite about {@code queueBudgetBytes} between them. */
+    /** Makes a table whose receivers invite about {@code queueBudgetBytes} between them, and whose merges may use so many {@code threads}. */
     public ChannelTable(
             int shard,
             LongToIntFunction shardOf,
@@ -76,6 +83,7 @@ public final class ChannelTable implements Deliveries {
             Blocks blocks,
             BatchAssembler dispatch,
             long queueBudgetBytes,
+            int threads,
             LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.shard = shard;
@@ -86,7 +94,7 @@ public final class ChannelTable implements Deliveries {
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
         catchUp = new CatchUp(dispatch);
         packedBlocks = new PackedBlocks(blocks);
-        mergeRound = new MergeRound(blocks, queueBudgetWords);
+        mergeRound = new MergeRound(blocks, queueBudgetWords, threads);
     }
 
     public void tell(Receivers objects, Senders senders) {
@@ -268,6 +276,27 @@ public final class ChannelTable implements Deliveries {
         }
     }
 
+    /**
+     * Hears that an inbox's credit is due, or soon will be. A batch costs as much as dozens of its notes, so credit that is due takes
+     * along all that will soon be due to the same shard.
+     */
+    void reviewCredit(Inbox inbox) {
+        List<Inbox> company = companyOf(inbox);
+        if (company != null && !inbox.awaitsCompany) {
+            company.add(inbox);
+        }
+        inbox.awaitsCompany = true;
+        if (inbox.consumed < inbox.creditAt) {
+            return;
+        }
+        if (company == null) {
+            inbox.giveCredit();
+        } else {
+            company.forEach(Inbox::giveCredit);
+            company.clear();
+        }
+    }
+
     /** Invites a window of words past {@code consumed}, and returns after how many more that is due again. */
     long credit(Inbox inbox, long consumed) {
         // Half of the budget is shared evenly and half by traffic, since a busy channel uses its window up soonest.
@@ -307,6 +336,15 @@ public final class ChannelTable implements Deliveries {
 
     FutureTable futures() {
         return futures;
+    }
+
+    /** Returns null if the inbox's credit needs no batch, or if it is a child's, which may be dropped while it waits. */
+    private @Nullable List<Inbox> companyOf(Inbox inbox) {
+        if (inbox.replies || inbox.isSorted() || ObjectIds.isChild(inbox.sender) || ObjectIds.isChild(inbox.receiver)) {
+            return null;
+        }
+        int senderShard = shardOf.applyAsInt(inbox.sender);
+        return senderShard == shard ? null : nearlyDue.computeIfAbsent(senderShard, _ -> new ArrayList<>());
     }
 
     private InboxGroup groupWithRoom() {
