@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code idem cluster add}. */
 @Command(
@@ -22,6 +23,9 @@ final class ClusterAddCommand extends ClientCommand {
     @Mixin
     private LocalOptions local = new LocalOptions();
 
+    @Option(names = "--twin", description = "Have the new nodes run only the twins that confirm runs.")
+    private boolean twin;
+
     @Override
     int call(ClusterClient client) {
         if (!LocalRoll.isLocal(cluster.load())) {
@@ -31,7 +35,7 @@ final class ClusterAddCommand extends ClientCommand {
         int count = local.nodesOr(1);
         local.recallSizeFrom(cluster.folder());
         NodeOptions options = local.forEachOf(client.status().live().size() + count);
-        List<LocalNode> added = Setup.attempt(() -> LocalCluster.grow(cluster.folder(), count, options));
+        List<LocalNode> added = Setup.attempt(() -> LocalCluster.grow(cluster.folder(), count, options, twin));
         json.print(
                 added.stream().map(node -> node.address() + " has joined").collect(Collectors.joining("\n")),
                 new Json()

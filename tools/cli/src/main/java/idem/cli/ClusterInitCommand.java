@@ -47,10 +47,18 @@ final class ClusterInitCommand extends Subcommand {
                             + ClusterConfig.USUAL_DIRECT_UP_TO + ").")
     private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
 
+    @Option(
+            names = "--confirm",
+            description = "Make --confirm the default of submissions. Start some nodes with --twin.")
+    private boolean confirm;
+
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Path folder = cluster.folder();
         ClusterConfig config = Setup.attempt(() -> ClusterConfig.create(folder, founders(), tls, directUpTo));
+        if (confirm) {
+            ClusterConfig.confirmByDefault(folder);
+        }
         stdout().println("wrote " + folder + " (nodes: " + config.founders().size()
                 + (config.credentials() == null ? ", loopback only)" : ", mutual TLS)"));
         if (config.founders().stream().allMatch(Address::isLoopback)) {

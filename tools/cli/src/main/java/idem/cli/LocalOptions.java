@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cluster.local.FolderLock;
+import idem.cluster.local.LocalRoll;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -90,13 +91,18 @@ public final class LocalOptions {
 
     /** Writes a cluster's folder unless there is one, and returns how many founders it has. */
     int foundersIn(Path folder) {
+        return foundersIn(folder, 0);
+    }
+
+    /** Does the same for a cluster that has further founders, which run only twins. */
+    int foundersIn(Path folder, int forTwins) {
         if (!ClusterConfig.existsIn(folder)) {
-            Setup.attempt(() -> createOnce(folder));
+            Setup.attempt(() -> createOnce(folder, forTwins));
         }
         int founders =
                 Setup.attempt(() -> ClusterConfig.load(folder)).founders().size();
-        if (nodes != null && nodes != founders) {
-            throw CommandException.badUsage(folder + " describes " + founders + " nodes, not " + nodes
+        if (nodes != null && nodes + forTwins != founders) {
+            throw CommandException.badUsage(folder + " describes " + founders + " nodes, not " + (nodes + forTwins)
                     + "; leave out --nodes, or choose another folder");
         }
         return founders;
@@ -136,12 +142,14 @@ public final class LocalOptions {
     }
 
     /** Another command may be making the same cluster. */
-    private ClusterConfig createOnce(Path folder) throws IOException, InterruptedException {
-        List<Address> founders = FreePorts.onLoopback(nodes());
+    private ClusterConfig createOnce(Path folder, int forTwins) throws IOException, InterruptedException {
+        List<Address> founders = FreePorts.onLoopback(nodes() + forTwins);
         try (var _ = FolderLock.take(Files.isDirectory(folder) ? folder : Secrets.createPrivateFolder(folder))) {
-            return ClusterConfig.existsIn(folder)
-                    ? ClusterConfig.load(folder)
-                    : ClusterConfig.create(folder, founders, false);
+            if (ClusterConfig.existsIn(folder)) {
+                return ClusterConfig.load(folder);
+            }
+            LocalRoll.reserveForTwins(folder, founders.subList(nodes(), founders.size()));
+            return ClusterConfig.create(folder, founders, false);
         }
     }
 

@@ -7,6 +7,7 @@ import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.SmallHeapMode;
+import idem.cluster.node.TwinJvm;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.Binding;
@@ -85,6 +86,12 @@ final class NodeCommand extends Subcommand {
     private String zone = "";
 
     @Option(
+            names = "--twin",
+            description =
+                    "Run only the twins that confirm runs, without the optimizing compiler. Give it a machine of its own.")
+    private boolean twin;
+
+    @Option(
             names = "--grace",
             paramLabel = "SECONDS",
             description = "On SIGTERM, hand the node's work over for up to so long before it stops (default: 25).")
@@ -149,6 +156,10 @@ final class NodeCommand extends Subcommand {
         }
         if (found && role.equals("worker")) {
             throw CommandException.badUsage("a worker never votes, so it can't found a cluster; leave out --found");
+        }
+        if (twin && !TwinJvm.isThisOne()) {
+            throw CommandException.badUsage("--twin needs a JVM that was started with "
+                    + String.join(" ", TwinJvm.OPTIONS) + ", as the launcher's is");
         }
         if (graceS < 0) {
             throw CommandException.badUsage("--grace must be 0 or more seconds, not " + graceS);

@@ -18,6 +18,8 @@ import idem.workloads.Size;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +80,20 @@ final class ProgramOptions {
                 .append(input == null ? "" : " --input " + input);
         settings.forEach((key, value) -> typed.append(" --set " + key + "=" + value));
         return typed.toString();
+    }
+
+    /** Returns {@code others}, and then these options, as the arguments of another process. */
+    List<String> asArguments(String... others) {
+        List<String> arguments = new ArrayList<>(List.of(others));
+        if (entry != null) {
+            arguments.add("--program=" + entry);
+        }
+        if (input != null) {
+            arguments.add("--input=" + input);
+        }
+        settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+        Collections.addAll(arguments, "--", program);
+        return arguments;
     }
 
     /** Returns the example's name, or the jar's without its folder. */

@@ -101,7 +101,13 @@ final class ResultsCommand extends Subcommand {
             }
             remarks.putAll(fetch(client, results, out));
         }
-        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
+        saveManifest(
+                status.identity(),
+                status.origin(),
+                results,
+                status.unconfirmed().isEmpty(),
+                status.outcome(),
+                client::fetchUnlessGone);
         int exitCode = print(
                 new ResultsReport(
                         status.id(),
@@ -154,6 +160,7 @@ final class ResultsCommand extends Subcommand {
                 listing.identity(),
                 Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
                 listing.results(),
+                listing.unconfirmed().isEmpty(),
                 listing.wholeStop().map(RunListing.Stop::outcome).orElse(null),
                 folders::read);
         Optional<Outcome> outcome = listing.wholeStop()
@@ -200,6 +207,7 @@ final class ResultsCommand extends Subcommand {
             String identity,
             Origin origin,
             List<SavedResult> results,
+            boolean areAllProven,
             @Nullable BlobRef outcome,
             Function<BlobRef, Optional<byte[]>> source) {
         manifest.save(() -> {
@@ -212,7 +220,8 @@ final class ResultsCommand extends Subcommand {
             if (outcome != null && account.isEmpty()) {
                 stderr().println("warning: the run's receipt was not found, so the manifest lacks it");
             }
-            return Manifest.of(identity, origin, inputs.orElse(InputHashes.NONE), results, account.orElse(null));
+            return Manifest.of(
+                    identity, origin, inputs.orElse(InputHashes.NONE), results, areAllProven, account.orElse(null));
         });
     }
 

@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.LogReader;
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
@@ -33,6 +34,9 @@ final class RunCommand extends Subcommand {
     private LocalOptions local = new LocalOptions();
 
     @Mixin
+    private CheckOptions checking = new CheckOptions();
+
+    @Mixin
     private JsonOption json = new JsonOption();
 
     @Option(
@@ -42,8 +46,10 @@ final class RunCommand extends Subcommand {
     private @Nullable Path keep;
 
     @Override
-    public Integer call() throws IOException {
-        NodeOptions options = local.forEachOf(local.nodes());
+    public Integer call() throws IOException, InterruptedException {
+        Checks checks = checking.checks(false);
+        int forTwins = checks.confirm() ? local.nodes() : 0;
+        NodeOptions options = local.forEachOf(local.nodes() + forTwins);
         // A program that is refused should not have to wait for a cluster.
         Candidate candidate = Candidate.of(program);
         if (keep != null) {
@@ -51,17 +57,24 @@ final class RunCommand extends Subcommand {
         }
         manifest.prepare(out, program);
         try (var lastWords = new LastWords(stderr(), "interrupted before the run began");
-                LocalCluster cluster = Setup.attempt(() -> start(options));
+                LocalCluster cluster = Setup.attempt(() -> start(options, forTwins));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());
+            if (checks.confirm()) {
+                TwinSubmitter.requireNodes(client.status());
+            }
             UUID identity = UUID.randomUUID();
-            SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE, stderr());
+            SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE.with(checks), stderr());
             json.nameRun(run.id(), run.identity());
             cluster.keepFolder(true);
             lastWords.replace(
                     "interrupted; the results in " + out.folder() + " may be incomplete; " + wayBack(cluster));
             submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
+            if (checks.confirm()) {
+                TwinSubmitter.submitIfLacking(
+                        client, run.id(), program.asArguments("--cluster=" + cluster.folder()), stderr());
+            }
             client.waitThroughOutages(why -> warnUnlessDead(cluster, why));
             SubmittedRun.End end;
             try {
@@ -109,10 +122,10 @@ final class RunCommand extends Subcommand {
                 + " --out DIR`, and then delete it";
     }
 
-    private LocalCluster start(NodeOptions options) throws IOException, InterruptedException {
+    private LocalCluster start(NodeOptions options, int forTwins) throws IOException, InterruptedException {
         Training.beforeStarting(local.nodes());
         return keep == null
-                ? LocalCluster.start(local.nodes(), options)
-                : LocalCluster.start(keep, local.forEachOf(local.foundersIn(keep)), Lifetime.TIED);
+                ? LocalCluster.start(local.nodes(), forTwins, options, false)
+                : LocalCluster.start(keep, local.forEachOf(local.foundersIn(keep, forTwins)), Lifetime.TIED);
     }
 }

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -46,7 +47,7 @@ final class RunOption {
 
     Optional<RunStatus> latestMatch(ClusterStatus cluster) {
         return cluster.runs().stream()
-                .filter(run -> matches(run.id(), run.identity()))
+                .filter(run -> matches(run.id(), run.identity()) && mayMean(run.origin()))
                 .max(Comparator.comparingLong(RunStatus::id));
     }
 
@@ -115,7 +116,7 @@ final class RunOption {
     FoundRun find(List<FoundRun> runs) {
         List<RunListing> named = runs.stream()
                 .map(FoundRun::listing)
-                .filter(run -> matches(run.number(), run.identity()))
+                .filter(run -> matches(run.number(), run.identity()) && mayMean(run.origin()))
                 .toList();
         if (named.isEmpty()) {
             throw CommandException.badUsage("these data folders know of no run" + (name == null ? "" : " " + name)
@@ -133,6 +134,11 @@ final class RunOption {
                 .filter(run -> latest.contains(run.listing().identity()))
                 .findAny()
                 .orElseThrow();
+    }
+
+    /** A twin is never taken for the latest run. */
+    private boolean mayMean(@Nullable Origin origin) {
+        return name != null || origin == null || !origin.checks().isTwin();
     }
 
     private boolean matches(long number, String identity) {

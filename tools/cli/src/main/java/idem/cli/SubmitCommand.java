@@ -2,9 +2,11 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -39,6 +41,20 @@ final class SubmitCommand extends Subcommand {
     @Mixin
     private BookingOptions options = new BookingOptions();
 
+    @Mixin
+    private CheckOptions checks = new CheckOptions();
+
+    @Option(
+            names = "--twin-elsewhere",
+            description = "Confirm the run, and leave its twin to be wired on another machine, with --twin-of.")
+    private boolean twinElsewhere;
+
+    @Option(
+            names = "--twin-of",
+            paramLabel = "RUN",
+            description = "Submit only the twin of a run that waits for one, and don't wait.")
+    private @Nullable String twinOf;
+
     @Option(
             names = "--input-from",
             paramLabel = "RUN",
@@ -57,6 +73,7 @@ final class SubmitCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        detach |= twinOf != null;
         if (detach && (out != null || manifest.isNamed())) {
             throw CommandException.badUsage(
                     "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
@@ -99,7 +116,25 @@ final class SubmitCommand extends Subcommand {
         return client.results(run.id());
     }
 
-    private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {
+    private Checks checksOn(ClusterClient client) throws IOException {
+        if (twinOf != null) {
+            return Checks.ofTwin(RunOption.naming(twinOf).find(client.status()).identity());
+        }
+        Checks chosen = checks.checks(twinElsewhere || ClusterConfig.confirmsByDefault(cluster.folder()));
+        if (chosen.confirm()) {
+            TwinSubmitter.requireNodes(client.status());
+        }
+        return chosen;
+    }
+
+    private List<String> argumentsOfTwin() {
+        String place = "--cluster=" + cluster.folder();
+        return inputFrom == null ? program.asArguments(place) : program.asArguments(place, "--input-from=" + inputFrom);
+    }
+
+    private int submit(Candidate candidate, RunOptions asked, ClusterClient client)
+            throws IOException, InterruptedException {
+        RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(client));
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
@@ -118,7 +153,11 @@ final class SubmitCommand extends Subcommand {
             submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
             json.nameRun(run.id(), run.identity());
             boolean isRetry = !run.identity().equals(identity.toString());
-            String news = candidate.name() + " is run " + run.id() + (isRetry ? ", which had that key already" : "");
+            String news = candidate.name() + " is run " + run.id()
+                    + (isRetry && twinOf == null ? ", which had that key already" : "");
+            if (booking.checks().confirm() && !twinElsewhere) {
+                TwinSubmitter.submitIfLacking(client, run.id(), argumentsOfTwin(), stderr());
+            }
             if (detach) {
                 json.print(Long.toString(run.id()), new Json());
                 if (isRetry || stdout().checkError()) {

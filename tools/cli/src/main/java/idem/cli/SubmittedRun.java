@@ -123,7 +123,13 @@ final class SubmittedRun {
             }
         }
         Outcome outcome = status.phase() == Phase.FINISHED ? client.outcome(status) : null;
-        manifest.save(() -> Manifest.of(identity, status.origin(), inputsOrWarn(err), saved, outcome));
+        manifest.save(() -> Manifest.of(
+                identity,
+                status.origin(),
+                inputsOrWarn(err),
+                saved,
+                status.unconfirmed().isEmpty(),
+                outcome));
         return new End(status, outcome);
     }
 

@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.membership.Directory;
@@ -72,7 +73,16 @@ final class Client {
     }
 
     void submit() {
-        submit("only", "", RunOptions.NONE, this::watch);
+        submit(false);
+    }
+
+    void submit(boolean withTwin) {
+        submit("only", "", RunOptions.NONE.with(withTwin ? Checks.CONFIRM : Checks.NONE), run -> {
+            if (withTwin) {
+                submit("twin", "", RunOptions.NONE.with(Checks.ofTwin("only")), _ -> {});
+            }
+            watch(run);
+        });
     }
 
     /** Submits a run of the program, and passes on its number. With another {@code code}, it passes for another program. */

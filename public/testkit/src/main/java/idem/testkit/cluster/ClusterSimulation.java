@@ -113,7 +113,7 @@ public final class ClusterSimulation {
     boolean start() {
         boolean joined = await("the cluster did not form", REST_PATIENCE_NS, this::isSettled);
         if (joined) {
-            client.submit();
+            client.submit(world.servers.stream().anyMatch(server -> server.twin));
         }
         return joined;
     }
@@ -124,7 +124,7 @@ public final class ClusterSimulation {
                 await("a request of a fault's was never answered", 2 * RUN_PATIENCE_NS, faultsAreOver) && awaitEnd();
         if (ended && await("the cluster did not settle", REST_PATIENCE_NS, this::isSettled)) {
             judge(client.stopped().orElseThrow());
-            seen.runs().stream().skip(1).forEach(this::judge);
+            seen.runs().stream().skip(1).filter(run -> !run.isTwin()).forEach(this::judge);
             var _ = await("a saved result stayed short of copies", REST_PATIENCE_NS, this::isRepaired)
                     && await("a voter stayed behind", REST_PATIENCE_NS, this::areVotersCurrent);
         }

@@ -4,6 +4,7 @@ import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.transport.Address;
+import idem.engine.plan.LoadedProgram;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,13 @@ final class Server {
 
     /** Whether its nodes are started as workers. */
     boolean worker;
+
+    /** Whether its nodes run only twins. */
+    boolean twin;
+
+    /** What its nodes run in place of the program, as if its processor were faulty. */
+    @Nullable
+    LoadedProgram faultyProgram;
 
     String zone = "";
 

@@ -19,6 +19,7 @@ import idem.engine.ports.Network;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -47,7 +48,14 @@ final class SimulatedNode implements Machine {
         transport = new Transport(links);
         index = new ResultIndex(disk);
         var who = new NodeIdentity(
-                links.self().life(), disk.folder, server.address, server.address.host(), 1, server.worker, server.zone);
+                links.self().life(),
+                disk.folder,
+                server.address,
+                server.address.host(),
+                1,
+                server.worker,
+                server.zone,
+                server.twin);
         member = new ClusterMember(world.config, who, transport, this);
     }
 
@@ -122,7 +130,7 @@ final class SimulatedNode implements Machine {
                 worker::nanoTime,
                 worker::peekNs,
                 world.conditions.settings(),
-                _ -> world.layout.loadedOn(node));
+                _ -> Objects.requireNonNullElseGet(links.server.faultyProgram, () -> world.layout.loadedOn(node)));
         host.join(backlogs);
         var released = new CompletableFuture<Void>();
         tick(host, released);

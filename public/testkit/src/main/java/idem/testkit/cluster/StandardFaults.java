@@ -35,11 +35,15 @@ public final class StandardFaults {
     private int publishingShard;
 
     private StandardFaults(Subject subject, int nodes, long seed) {
-        simulation = new ClusterSimulation(subject, Conditions.standard(nodes), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        this(new ClusterSimulation(subject, Conditions.standard(nodes), ClusterConfig.USUAL_DIRECT_UP_TO, seed));
+    }
+
+    StandardFaults(ClusterSimulation simulation) {
+        this.simulation = simulation;
         world = simulation.world;
         verdicts = new Verdicts(world);
         world.history.observe(entry -> {
-            if (entry.change instanceof Entry.Advance(long _, RunCommand.Save save)) {
+            if (entry.change instanceof Entry.Advance(long run, RunCommand.Save save) && run == 1) {
                 publishingShard = save.shard();
                 while (savedNs.size() < run().results().size()) {
                     savedNs.add(world.timeline.nowNs());
@@ -60,6 +64,14 @@ public final class StandardFaults {
             double calmGapS = calm.hasStopped() ? Double.NaN : seconds(GAP_NS) / (calm.savedNs.size() - before);
             return new StandardFaults(subject, nodes, seed).strikeToTheEnd(calmGapS, calm.world);
         });
+    }
+
+    /** Plays the faults from a random one on, without timing them, until a run that has been submitted stops. */
+    void strikeUntilStopped() {
+        for (int turn = world.dice.between(0, Fault.values().length); !hasStopped(); turn++) {
+            strike(Fault.values()[turn % Fault.values().length]);
+            pass(GAP_NS);
+        }
     }
 
     private FaultReport strikeToTheEnd(double calmGapS, World calm) {

@@ -7,10 +7,13 @@ import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Twins;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.RunTag;
+import idem.cluster.twin.Confirmation;
+import idem.cluster.twin.Sides;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
@@ -24,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +61,11 @@ final class Coordinators {
 
     private record Facts(Ledger ledger, List<Address> voters) {}
 
-    private record Tagged(long tag, Coordinator coordinator) {}
+    private record Tagged(
+            long tag, Coordinator coordinator, @Nullable Confirmation confirmation) {}
+
+    /** The nodes as the ordinary runs see them, or as the twins do. */
+    private record Pool(List<Member> live, List<Member> suspected, List<Member> bystanders) {}
 
     private final Term term;
     private final ReplicationCheck replicationCheck;
@@ -168,8 +176,9 @@ final class Coordinators {
         if (running.isEmpty()) {
             return;
         }
-        List<Member> live = members(facts, NodeRecord::isLive);
-        List<Member> suspected = members(facts, node -> node.standing() == NodeState.SUSPECTED);
+        var sides = new Sides(ledger.roster().disks());
+        Pool ordinary = poolOf(facts, sides::runsOrdinaryRuns);
+        Pool ofTwins = poolOf(facts, sides::runsTwins);
         for (RunRecord run : running) {
             if (!run.origin().isOfThisBuild()) {
                 stopForeign(run);
@@ -178,14 +187,21 @@ final class Coordinators {
             if (run.isQueued()) {
                 continue;
             }
+            Pool pool = run.isTwin() ? ofTwins : ordinary;
             guarded(run.id(), () -> {
-                Tagged tagged = byRun.computeIfAbsent(run.id(), id -> create(id, run.tag()));
+                Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
+                    coordinator.setBystanders(pool.bystanders());
                     coordinator.update(
-                            run.state(),
-                            live,
-                            withVacancies(suspected, run.state().course().mostOwners() - live.size(), facts));
+                            run.coordinatedState(),
+                            pool.live(),
+                            withVacancies(
+                                    pool.suspected(),
+                                    run.state().course().mostOwners()
+                                            - pool.live().size(),
+                                    facts));
+                    Optional<String> unconfirmed = confirm(run, tagged, ofTwins, ledger);
                     progress.put(run.id(), coordinator.progress());
                     note(
                             run.id(),
@@ -193,10 +209,45 @@ final class Coordinators {
                                     .holdup()
                                     .map(holdup -> describe(holdup, ledger.roster()))
                                     .or(() -> rejectedBlobs.explain(run.id(), ledger.roster()))
+                                    .or(() -> unconfirmed)
                                     .orElse(""));
                 }
             });
         }
+    }
+
+    private Pool poolOf(Facts facts, Predicate<NodeRecord> side) {
+        return new Pool(
+                members(facts, side.and(NodeRecord::isLive)),
+                members(facts, side.and(node -> node.standing() == NodeState.SUSPECTED)),
+                members(facts, side.negate().and(NodeRecord::isLive)));
+    }
+
+    /** Compares a run with its twin, if it is to have one, or says why that can't be done. */
+    private Optional<String> confirm(RunRecord run, Tagged own, Pool ofTwins, Ledger ledger) {
+        if (own.confirmation() == null) {
+            return Optional.empty();
+        }
+        RunRecord twin = Twins.partnerOf(run, ledger.runs()).orElse(null);
+        if (twin == null) {
+            return Optional.of(
+                    "it saves nothing until its twin is submitted; if no command is doing that, repeat the submission with --twin-of "
+                            + run.id());
+        }
+        Tagged other = byRun.get(twin.id());
+        if (other != null) {
+            own.confirmation()
+                    .review(
+                            new Confirmation.Side(run, own.coordinator()),
+                            new Confirmation.Side(twin, other.coordinator()),
+                            ledger.roster(),
+                            loop.nanoTime())
+                    .ifPresent(why -> stop(run, why));
+        }
+        return ofTwins.live().isEmpty()
+                ? Optional.of("it saves nothing until its twin, run " + twin.id()
+                        + ", has a live node that was started with --twin")
+                : Optional.empty();
     }
 
     /**
@@ -293,23 +344,44 @@ final class Coordinators {
 
     /** Builds that differ never connect, so this takes a restart of the whole cluster. */
     private void stopForeign(RunRecord run) {
+        stop(
+                run,
+                "it was begun by " + run.origin().build() + ", and the cluster now runs " + Build.describe()
+                        + "; its saved results stand, but submit it again for the rest");
+    }
+
+    private void stop(RunRecord run, String why) {
         if (stopping.add(run.id())) {
-            String why = "it was begun by " + run.origin().build() + ", and the cluster now runs " + Build.describe()
-                    + "; its saved results stand, but submit it again for the rest";
             var _ = advance(run.id(), new RunCommand.Fail(why)).whenComplete((_, _) -> stopping.remove(run.id()));
         }
     }
 
-    private @Nullable Tagged create(long run, long tag) {
+    private @Nullable Tagged create(RunRecord record) {
+        long run = record.id();
+        long tag = record.tag();
+        Confirmation confirmation = record.origin().checks().confirm() ? new Confirmation() : null;
         return ports.forRun(tag)
                 .map(given -> {
                     var coordinator = new Coordinator(
-                            given.network(), given.blobs(), command -> advance(run, command), loop::nanoTime);
+                            given.network(),
+                            given.blobs(),
+                            command -> propose(run, command, confirmation),
+                            loop::nanoTime);
+                    coordinator.setMayFinish(confirmation == null && !record.isTwin());
                     coordinator.whenOutOfMemory(
-                            why -> CompletableFuture.runAsync(() -> queue.outOfMemory(run, tag, why), term.loop()));
-                    return new Tagged(tag, coordinator);
+                            why -> CompletableFuture.runAsync(() -> queue.outOfMemory(record, why), term.loop()));
+                    return new Tagged(tag, coordinator, confirmation);
                 })
                 .orElse(null);
+    }
+
+    private CompletableFuture<?> propose(long run, RunCommand command, @Nullable Confirmation confirmation) {
+        if (confirmation == null || !(command instanceof RunCommand.Save save)) {
+            return advance(run, command);
+        }
+        Optional<RunCommand.Save> agreed = confirmation.agreedPart(
+                save, term.ledger().run(run).orElseThrow().state().results());
+        return agreed.isPresent() ? advance(run, agreed.get()) : CompletableFuture.completedFuture(null);
     }
 
     /** The tick for an entry comes before its commit completes, so a coordinator has seen the effect by then. */

@@ -6,6 +6,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -72,6 +74,10 @@ final class RunHandler {
         if (term.ledger().runFor(submit.identity(), submit.origin()).isPresent()) {
             return accept(submit, List.of());
         }
+        Optional<String> objection = Twins.objectionTo(submit.origin(), term.ledger());
+        if (objection.isPresent()) {
+            return CompletableFuture.completedFuture(new Reply.Refused(objection.get()));
+        }
         List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
                 .filter(Origin::isKnown)
                 .toList();
@@ -103,6 +109,10 @@ final class RunHandler {
     private static Reply replyTo(Request.Submit submit, RunRecord run) {
         Origin asked = submit.origin();
         Origin known = run.origin();
+        if (asked.checks().confirm() && !known.checks().confirm()) {
+            return new Reply.KeyTaken("the key " + asked.booking().key() + " belongs to run " + run.id()
+                    + ", which was submitted without --confirm; give this run a key of its own");
+        }
         boolean sameCode = known.codeSha256().equals(asked.codeSha256());
         boolean sameInput = known.inputs().sha256().equals(asked.inputs().sha256());
         return run.identity().equals(submit.identity()) || (sameCode && sameInput)

@@ -6,6 +6,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Calls;
 import idem.engine.run.RunCommand;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives the {@link AdmissionPolicy} its facts, and commits what it decides. The queue itself is in the ledger. A new leader
- * only starts the clocks again. Only the control thread may call it.
+ * only starts the clocks again. A twin goes wherever the run that it confirms does, so the policy is not told of it. Only the control thread may call it.
  */
 final class RunQueue {
     private static final long DECIDE_EVERY_MS = 50;
@@ -75,11 +76,14 @@ final class RunQueue {
         }
     }
 
-    /** Hears that an attempt at a run can't go on for lack of memory. */
-    void outOfMemory(long run, long tag, String why) {
+    /** Hears that an attempt at a run, or at its twin, can't go on for lack of memory. */
+    void outOfMemory(RunRecord stopped, String why) {
         follow(term.ledger());
-        Seen seen = byRun.get(run);
-        if (seen != null && seen.run.tag() == tag) {
+        RunRecord run = stopped.isTwin()
+                ? Twins.partnerOf(stopped, term.ledger().runs()).orElse(stopped)
+                : stopped;
+        Seen seen = byRun.get(run.id());
+        if (seen != null && seen.run.ticket().attempt() == stopped.ticket().attempt()) {
             seen.lackOfMemory = why;
             dueMs = clock.millis();
         }
@@ -97,7 +101,7 @@ final class RunQueue {
         }
         seenVersion = ledger.version();
         List<RunRecord> runs = ledger.running().stream()
-                .filter(run -> run.origin().isOfThisBuild())
+                .filter(run -> run.origin().isOfThisBuild() && !run.isTwin())
                 .toList();
         Set<Long> admittedBefore = admittedTags;
         admittedTags =

@@ -74,9 +74,7 @@ public record Ledger(
                         next, end.era(), lastRun, end.unmarked() ? roster : roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
-            case Entry.Reissue reissue ->
-                new Ledger(
-                        next, era, lastRun, roster, QueueTransitions.reissue(runs, reissue.changes()), moved, pieces);
+            case Entry.Reissue reissue -> reissue(reissue.changes());
         };
     }
 
@@ -89,12 +87,11 @@ public record Ledger(
         return runs.stream().filter(run -> run.identity().equals(identity)).findAny();
     }
 
-    /** Returns the run that an earlier submission with this identity, or with the same key, has made. */
+    /** Returns the run that an earlier submission with this identity, with the same key or as the same run's twin has made. */
     public Optional<RunRecord> runFor(String identity, Origin origin) {
         return runWithIdentity(identity)
                 .or(() -> runs.stream()
-                        .filter(run ->
-                                run.origin().booking().hasKey(origin.booking().key()))
+                        .filter(run -> origin.booking().repeats(run.origin().booking()))
                         .findFirst());
     }
 
@@ -169,6 +166,10 @@ public record Ledger(
 
     /** Adds a run, or replaces the one with its number. */
     private Ledger with(RunRecord run) {
+        return with(roster).holding(run);
+    }
+
+    private Ledger holding(RunRecord run) {
         List<RunRecord> next = new ArrayList<>(runs);
         int place = placeOf(run.id());
         if (place < 0) {
@@ -176,7 +177,23 @@ public record Ledger(
         } else {
             next.set(place, run);
         }
-        return new Ledger(version + 1, era, Math.max(lastRun, run.id()), roster, next, moved, pieces);
+        return new Ledger(version, era, Math.max(lastRun, run.id()), roster, next, moved, pieces).alignedWith(run.id());
+    }
+
+    private Ledger alignedWith(long changedRun) {
+        return run(changedRun)
+                .flatMap(run -> Twins.consequenceOf(run, runs))
+                .map(this::holding)
+                .orElse(this);
+    }
+
+    private Ledger reissue(List<QueueTicket.Change> changes) {
+        var next =
+                new Ledger(version + 1, era, lastRun, roster, QueueTransitions.reissue(runs, changes), moved, pieces);
+        for (QueueTicket.Change change : changes) {
+            next = next.alignedWith(change.run());
+        }
+        return next;
     }
 
     /** Answers as {@link Collections#binarySearch} does. */
@@ -213,7 +230,7 @@ public record Ledger(
         if (run == null) {
             return with(roster);
         }
-        return advancedTo(run.with(run.state().apply(advance.command())));
+        return advancedTo(run.after(advance.command()));
     }
 
     private Ledger take(Entry.Import change) {

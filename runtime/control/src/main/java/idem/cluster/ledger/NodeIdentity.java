@@ -10,6 +10,7 @@ import idem.verifier.stored.Tag;
  * @param folder drawn at random when its data folder was first used
  * @param worker whether it never votes, and holds only what can be computed again; any other node is a server
  * @param zone names the machines that may all be lost with it, or is empty
+ * @param twin whether it runs the twins of runs, and nothing else; it then has no optimizing compiler
  */
 public record NodeIdentity(
         @Tag(1) long life,
@@ -18,7 +19,14 @@ public record NodeIdentity(
         @Tag(4) String machine,
         @Tag(5) int cores,
         @Tag(6) boolean worker,
-        @Tag(7) String zone) {
+        @Tag(7) String zone,
+        @Tag(60) boolean twin) {
+    /** Describes a node that runs ordinary runs. */
+    public NodeIdentity(
+            long life, String folder, Address address, String machine, int cores, boolean worker, String zone) {
+        this(life, folder, address, machine, cores, worker, zone, false);
+    }
+
     /** Describes a server that names no zone. */
     public NodeIdentity(long life, String folder, Address address, String machine, int cores) {
         this(life, folder, address, machine, cores, false, "");

@@ -59,7 +59,11 @@ public record Origin(
 
     /** Returns what the run is called: the name that it was given, or else its program's. */
     public String title() {
-        return booking.name().isEmpty() ? name : booking.name();
+        return checks().isTwin() ? "twin of " + name : booking.name().isEmpty() ? name : booking.name();
+    }
+
+    public Checks checks() {
+        return booking.checks();
     }
 
     /** Leaves out those that are unknown. */

@@ -79,7 +79,10 @@ public record RunListing(
                         .thenComparing(Stop::isConfirmed)
                         .thenComparing(one -> one.phase() == Phase.FINISHED))
                 .orElse(null);
-        boolean whole = stop != null && settled.size() >= stop.results();
+        // A twin stores what it publishes, but has no results.
+        boolean isTwin = parts.stream()
+                .anyMatch(part -> part.origin != null && part.origin.checks().isTwin());
+        boolean whole = isTwin || (stop != null && settled.size() >= stop.results());
         return new RunListing(
                 parts.stream().mapToLong(RunListing::number).max().orElseThrow(),
                 parts.getFirst().identity,

@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.verifier.stored.Tag;
+import java.util.Objects;
 
 /**
  * What a submitter says about a run, none of which can change its results.
@@ -10,8 +11,28 @@ import idem.verifier.stored.Tag;
  * @param priority the highest leaves the queue first
  */
 public record RunOptions(
-        @Tag(1) String name, @Tag(2) String key, @Tag(3) int priority) {
+        @Tag(1) String name,
+        @Tag(2) String key,
+        @Tag(3) int priority,
+        @Tag(60) Checks checks) {
     public static final RunOptions NONE = new RunOptions("", "", 0);
+
+    public RunOptions {
+        checks = Objects.requireNonNullElse(checks, Checks.NONE);
+    }
+
+    public RunOptions(String name, String key, int priority) {
+        this(name, key, priority, Checks.NONE);
+    }
+
+    public RunOptions with(Checks other) {
+        return new RunOptions(name, key, priority, other);
+    }
+
+    /** Says whether a submission with these options repeats one with the {@code earlier}, and so must start no run. */
+    boolean repeats(RunOptions earlier) {
+        return earlier.hasKey(key) || (checks.isTwin() && checks.twinOf().equals(earlier.checks.twinOf()));
+    }
 
     /** No run has the empty key. */
     public boolean hasKey(String other) {

@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.cluster.transport.RunTag;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.stored.Tag;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutShort whether a recovery found the run, but not its end
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
  * @param recomputing whether a recovery found that it had finished, and left it running since some of its bytes were gone
+ * @param claims what a running twin has published. They are no results: no client is told of them, and their bytes are not kept.
  */
 public record RunRecord(
         @Tag(1) long id,
@@ -34,7 +36,8 @@ public record RunRecord(
         @Tag(5) boolean cutShort,
         @Tag(6) Set<String> unconfirmed,
         @Tag(12) boolean recomputing,
-        @Tag(20) QueueTicket ticket) {
+        @Tag(20) QueueTicket ticket,
+        @Tag(60) List<SavedResult> claims) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
@@ -44,7 +47,8 @@ public record RunRecord(
 
     static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
         QueueTicket ticket = alone ? QueueTicket.ALONE : QueueTicket.QUEUED;
-        return new RunRecord(id, submit.identity(), submit.origin(), submit.state(), false, Set.of(), false, ticket);
+        return new RunRecord(
+                id, submit.identity(), submit.origin(), submit.state(), false, Set.of(), false, ticket, List.of());
     }
 
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
@@ -62,7 +66,8 @@ public record RunRecord(
                 listing.wholeStop().isEmpty(),
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()),
                 false,
-                QueueTicket.ALONE);
+                QueueTicket.ALONE,
+                List.of());
     }
 
     /** Says whether it has yet to stop. It may be queued. */
@@ -77,6 +82,15 @@ public record RunRecord(
     /** Says whether it is to have hosts and a coordinator. */
     public boolean isAdmitted() {
         return isRunning() && !ticket.queued();
+    }
+
+    public boolean isTwin() {
+        return origin.checks().isTwin();
+    }
+
+    /** Returns the state as its coordinator is to see it, for which a twin's claims are saved results. */
+    public RunState coordinatedState() {
+        return isTwin() ? state.withResults(claims) : state;
     }
 
     /** Returns how packets name its present attempt. */
@@ -116,17 +130,38 @@ public record RunRecord(
                 cutShort,
                 unconfirmed,
                 recomputing,
-                ticket);
+                ticket,
+                claims);
+    }
+
+    RunRecord after(RunCommand command) {
+        RunState next = coordinatedState().apply(command);
+        if (!isTwin()) {
+            return with(next);
+        }
+        boolean goesOn = next.phase() == Phase.RUNNING;
+        // The run that it confirms keeps the same input for later runs.
+        RunState kept = next.withResults(List.of()).withInput(goesOn ? next.input() : List.of());
+        return new RunRecord(
+                id,
+                identity,
+                origin,
+                kept,
+                cutShort,
+                unconfirmed,
+                recomputing,
+                ticket,
+                goesOn ? next.results() : List.of());
     }
 
     RunRecord with(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket);
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket, claims);
     }
 
     /** An attempt that ends leaves its checkpoints to the next. */
     RunRecord with(QueueTicket next) {
         RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
-        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next);
+        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next, claims);
     }
 
     /**
@@ -135,6 +170,10 @@ public record RunRecord(
      * finished goes on too if it can make good a loss, and what it publishes is compared with the hashes that were found.
      */
     RunRecord completedBy(RunListing found) {
+        if (isRunning() && isTwin()) {
+            // It stops with the run that it confirms, which may have to go on.
+            return this;
+        }
         if (isRunning()) {
             RunState completed = state.adding(found.confirmed());
             boolean gains = completed.results().size() > state.results().size();
@@ -143,7 +182,7 @@ public record RunRecord(
                 return with(completed);
             }
             if (stop.phase() == Phase.FINISHED && (isGone(stop.outcome()) || lacksBytes(completed))) {
-                return new RunRecord(id, identity, origin, completed, cutShort, unconfirmed, true, ticket);
+                return new RunRecord(id, identity, origin, completed, cutShort, unconfirmed, true, ticket, claims);
             }
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));

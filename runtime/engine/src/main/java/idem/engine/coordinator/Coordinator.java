@@ -4,6 +4,7 @@ import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
@@ -14,6 +15,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.ShardRecord;
 import idem.engine.wire.RecordCodec;
+import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -47,7 +49,7 @@ public final class Coordinator {
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
-    private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final ChurnDetector churn = new ChurnDetector();
     private final OutageTimer outage = new OutageTimer();
 
@@ -59,6 +61,10 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
+    private boolean mayFinish = true;
+
+    /** It is null until {@link #historiesSoFar} is first called. */
+    private @Nullable OutcomeCollector survey;
 
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
@@ -83,6 +89,44 @@ public final class Coordinator {
     /** Has {@code action} told why, instead of the run being failed, when no placement has room for it. Other runs may be to blame. */
     public synchronized void whenOutOfMemory(Function<String, CompletableFuture<?>> action) {
         memory.whenOutOfMemory(action);
+    }
+
+    /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
+    public synchronized void setBystanders(List<Member> nodes) {
+        pool.setBystanders(nodes);
+    }
+
+    /** While it may not, a run that has ended keeps its shards, and only gathers its {@link #outcome}. */
+    public synchronized void setMayFinish(boolean may) {
+        mayFinish = may;
+    }
+
+    /** Says whether the run has ended, and every shard has said how. */
+    public synchronized boolean hasOutcome() {
+        return known != null && outcomes.parts() == known.course().shards().size();
+    }
+
+    /** Call it only if it {@link #hasOutcome}. */
+    public synchronized Outcome outcome() {
+        return outcomes.outcome();
+    }
+
+    /** Asks the shards how far their objects have got. Call it until it has all their answers, which are from different moments. */
+    public synchronized Optional<List<History>> historiesSoFar() {
+        if (known == null) {
+            return Optional.empty();
+        }
+        if (survey == null) {
+            survey = new OutcomeCollector(Direction.SendHistories::new);
+        }
+        List<ShardRecord> shards = known.course().shards();
+        survey.ask(shards, network, nanoClock.getAsLong());
+        return survey.parts() == shards.size() ? Optional.of(survey.outcome().histories()) : Optional.empty();
+    }
+
+    /** Returns the node that runs a wired object of the {@link #historiesSoFar}, or -1. */
+    public synchronized int ownerOfObject(int id) {
+        return known == null || survey == null ? -1 : known.state().ownerOf(survey.shardOf(id));
     }
 
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
@@ -124,7 +168,7 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            var views = new Views(state, pool.live(), !pool.away().isEmpty());
+            var views = new Views(state, pool.hosts(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());
@@ -146,6 +190,11 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
+            case Report.Histories(Report.Ended soFar) -> {
+                if (survey != null) {
+                    survey.hear(soFar);
+                }
+            }
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -232,7 +281,7 @@ public final class Coordinator {
     private void finish(ExecutionState course) {
         if (outcomes.parts() < course.shards().size()) {
             outcomes.ask(course.shards(), network, nanoClock.getAsLong());
-        } else {
+        } else if (mayFinish) {
             Outcome outcome = outcomes.outcome();
             proposer.attempt(() -> blobs.putDurable(
                             RecordCodec.of(Outcome.class).encode(outcome))

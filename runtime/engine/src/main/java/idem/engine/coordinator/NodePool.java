@@ -19,6 +19,7 @@ final class NodePool {
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
     private List<Member> live = List.of();
     private List<Member> suspected = List.of();
+    private List<Member> bystanders = List.of();
     private int liveCores;
 
     NodePool(LongSupplier nanoClock) {
@@ -37,6 +38,17 @@ final class NodePool {
         liveCores = live.stream().mapToInt(Member::cores).sum();
         statuses.keySet().retainAll(coresByNode.keySet());
         return true;
+    }
+
+    void setBystanders(List<Member> others) {
+        bystanders = others;
+    }
+
+    /** Lists the nodes that are sent views: those that may be given work, and those that only keep checkpoints. */
+    List<Member> hosts() {
+        return bystanders.isEmpty()
+                ? live
+                : Stream.concat(live.stream(), bystanders.stream()).toList();
     }
 
     void hear(int node, Report.Status status) {

@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gathers the shards' parts of the outcome. Every copy of a shard ends the same, so any copy's part will do. */
@@ -25,7 +27,9 @@ final class OutcomeCollector {
     private static final long ASK_AGAIN_NS = 500_000_000;
     private static final long LONGEST_GAP_NS = 10_000_000_000L;
 
+    private final Function<List<Integer>, Direction> question;
     private final BitSet parts = new BitSet();
+    private final Map<Integer, int[]> idsByShard = new HashMap<>();
     private final Map<Integer, History> histories = new TreeMap<>();
     /** All else, which is cut short as each part is added, and so stays small. */
     private Outcome rest = new Outcome(List.of(), Children.NONE, Map.of(), List.of(), List.of());
@@ -33,6 +37,11 @@ final class OutcomeCollector {
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
     private long firstAskedNs;
+
+    /** Takes the {@code question} that asks a host for the parts of some of its shards. */
+    OutcomeCollector(Function<List<Integer>, Direction> question) {
+        this.question = question;
+    }
 
     void hear(Report.Ended ended) {
         if (parts.get(ended.shard())) {
@@ -54,6 +63,7 @@ final class OutcomeCollector {
                 rest.thrown().plus(part.thrown()),
                 rest.traces().plus(part.traces()));
         parts.set(ended.shard());
+        idsByShard.put(ended.shard(), ended.ids());
     }
 
     /** Asks for the parts that are lacking, first from the hosts that have waited longest for their turn. */
@@ -77,8 +87,18 @@ final class OutcomeCollector {
         int awaited = lackingByNode.size() - due.size();
         for (int node : due.subList(0, Math.clamp(HOSTS_ASKED_AT_ONCE - awaited, 0, due.size()))) {
             askedNs.put(node, nowNs);
-            network.toHost(node, new Direction.SendFindings(lackingByNode.getOrDefault(node, List.of())).toPacket());
+            network.toHost(
+                    node,
+                    question.apply(lackingByNode.getOrDefault(node, List.of())).toPacket());
         }
+    }
+
+    int shardOf(int object) {
+        return idsByShard.entrySet().stream()
+                .filter(shard -> IntStream.of(shard.getValue()).anyMatch(id -> id == object))
+                .findAny()
+                .orElseThrow()
+                .getKey();
     }
 
     int parts() {

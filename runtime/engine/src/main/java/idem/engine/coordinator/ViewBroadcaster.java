@@ -27,7 +27,7 @@ final class ViewBroadcaster {
 
     /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
     void announce(Views views, int lastAnnounced, boolean checkpointWanted) {
-        pool.live().forEach(member -> tell(views, member.node(), lastAnnounced, checkpointWanted));
+        pool.hosts().forEach(member -> tell(views, member.node(), lastAnnounced, checkpointWanted));
     }
 
     /** A report that crossed an announcement looks stale too, and answering each would swamp a leader that is behind. */

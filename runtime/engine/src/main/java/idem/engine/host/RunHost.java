@@ -315,6 +315,10 @@ public final class RunHost implements AutoCloseable {
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
+            case Direction.SendHistories(List<Integer> shards) ->
+                shards.forEach(index -> runners.tell(
+                        index,
+                        shard -> network.toCoordinator(shard.historiesSoFar().toPacket())));
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
             case Direction.Successors named ->
                 named.successions()

@@ -40,6 +40,9 @@ public sealed interface Direction {
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
 
+    /** Asks how far the objects of these shards have got, whether or not the run has ended. */
+    record SendHistories(List<Integer> shards) implements Direction {}
+
     /** Every shard has sealed its checkpoint of {@code epoch}, so these shards of the host's have had all its pins. */
     record PinsArrived(int epoch, List<Integer> shards) implements Direction {}
 

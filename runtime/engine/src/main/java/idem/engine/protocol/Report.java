@@ -86,6 +86,9 @@ public sealed interface Report {
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
 
+    /** The same with only the histories, of a shard that may go on. That of an object in the middle of a request has the hash 0. */
+    record Histories(Ended soFar) implements Report {}
+
     /**
      * Goes with a status, unless it would be empty.
      *

@@ -61,6 +61,20 @@ public final class OutcomeReporter {
                         population.traces));
     }
 
+    public static Report.Histories soFar(int shard, Population population) {
+        List<ActiveObject> wired = population.objects().stream()
+                .filter(object -> !ObjectIds.isChild(object.id))
+                .toList();
+        List<History> histories = wired.stream()
+                .map(object -> new History(
+                        object.name, object.served, object.suspended == null ? object.history : 0, object.milestones))
+                .toList();
+        return new Report.Histories(new Report.Ended(
+                shard,
+                wired.stream().mapToInt(object -> (int) object.id).toArray(),
+                new Outcome(histories, Children.NONE, Map.of(), List.of(), List.of())));
+    }
+
     static @Nullable Wait waitOf(ActiveObject object, LoadedProgram program) {
         Suspended request = object.suspended;
         if (request != null) {

@@ -390,6 +390,10 @@ public final class Shard {
         return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
     }
 
+    public Report.Histories historiesSoFar() {
+        return OutcomeReporter.soFar(parts.index, parts.population);
+    }
+
     public ObjectSummary glance(Map<String, Double> coresByObject) {
         return ObjectInspector.of(parts.population, coresByObject);
     }

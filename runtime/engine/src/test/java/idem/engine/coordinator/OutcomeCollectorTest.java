@@ -23,7 +23,7 @@ class OutcomeCollectorTest {
     private static final long MS = 1_000_000;
     private static final Outcome NOTHING = new Outcome(List.of(), Children.NONE, Map.of(), List.of(), List.of());
 
-    private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final List<ShardRecord> shards = IntStream.range(0, 1200)
             .mapToObj(shard -> new ShardRecord(new Owner(shard % 600, 2), List.of()))
             .toList();

@@ -98,9 +98,16 @@ public final class LocalCluster implements AutoCloseable {
     /** Does the same, with TLS if it is asked for. */
     public static LocalCluster start(int nodes, NodeOptions options, boolean tls)
             throws IOException, InterruptedException {
-        List<Address> addresses = FreePorts.onLoopback(nodes);
+        return start(nodes, 0, options, tls);
+    }
+
+    /** Does the same, with further nodes that run only twins. */
+    public static LocalCluster start(int nodes, int forTwins, NodeOptions options, boolean tls)
+            throws IOException, InterruptedException {
+        List<Address> addresses = FreePorts.onLoopback(nodes + forTwins);
         Path folder = Files.createTempDirectory("idem-");
         ClusterConfig.create(folder, addresses, tls);
+        LocalRoll.reserveForTwins(folder, addresses.subList(nodes, addresses.size()));
         return new LocalCluster(folder, true, options, Lifetime.TIED).startAll();
     }
 
@@ -136,11 +143,18 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static List<LocalNode> grow(Path folder, int count, NodeOptions options)
             throws IOException, InterruptedException {
+        return grow(folder, count, options, false);
+    }
+
+    /** Does the same, and can have the new nodes run only twins. */
+    public static List<LocalNode> grow(Path folder, int count, NodeOptions options, boolean forTwins)
+            throws IOException, InterruptedException {
         try (var _ = FolderLock.take(folder)) {
             List<Address> addresses = new ArrayList<>();
             while (addresses.size() < count) {
                 addresses.add(LocalRoll.add(folder));
             }
+            LocalRoll.reserveForTwins(folder, forTwins ? addresses : List.of());
             return startAdded(folder, addresses, options);
         }
     }

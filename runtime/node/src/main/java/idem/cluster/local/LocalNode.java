@@ -2,6 +2,7 @@ package idem.cluster.local;
 
 import idem.cluster.node.DiskReader;
 import idem.cluster.node.SmallHeapMode;
+import idem.cluster.node.TwinJvm;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
@@ -118,6 +119,9 @@ public final class LocalNode {
         // It comes first, since Java reports only the beginning of a long command line.
         java.add(1, mark);
         command.addAll(java);
+        if (LocalRoll.isForTwins(cluster, address)) {
+            command.addAll(TwinJvm.OPTIONS);
+        }
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
         command.addAll(List.of(
                 Integer.toString(options.cores()), Boolean.toString(options.faults() != null), lifetime.name()));

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public final class LocalRoll {
     private static final String ADDED = "added";
     private static final String REMOVED = "removed";
+    private static final String TWINS = "twins";
 
     private LocalRoll() {}
 
@@ -65,6 +66,17 @@ public final class LocalRoll {
             }
         }
         return false;
+    }
+
+    /** Has these nodes run only twins, whenever they are started. */
+    public static void reserveForTwins(Path folder, List<Address> addresses) throws IOException {
+        for (Address address : addresses) {
+            append(folder.resolve(TWINS), address);
+        }
+    }
+
+    static boolean isForTwins(Path folder, Address address) throws IOException {
+        return read(folder.resolve(TWINS)).contains(address);
     }
 
     static void strikeOff(Path folder, Address address) throws IOException {

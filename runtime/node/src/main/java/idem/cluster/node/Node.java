@@ -138,7 +138,8 @@ public final class Node implements AutoCloseable {
                 settings.machine(),
                 settings.cores(),
                 settings.worker(),
-                settings.zone());
+                settings.zone(),
+                TwinJvm.isThisOne());
         Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());

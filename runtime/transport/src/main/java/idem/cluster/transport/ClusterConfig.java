@@ -101,6 +101,19 @@ public record ClusterConfig(
         }
     }
 
+    /** Has submissions that are made with this folder confirmed, unless they say otherwise. */
+    public static void confirmByDefault(Path folder) throws IOException {
+        append(folder, "confirm=true");
+    }
+
+    public static boolean confirmsByDefault(Path folder) throws IOException {
+        Properties values = new Properties();
+        try (Reader reader = Files.newBufferedReader(folder.resolve(FILE))) {
+            values.load(reader);
+        }
+        return !values.getProperty("confirm", "false").strip().equals("false");
+    }
+
     public static boolean existsIn(Path folder) {
         return Files.exists(folder.resolve(FILE));
     }

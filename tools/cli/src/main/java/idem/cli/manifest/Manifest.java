@@ -10,15 +10,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record of a run. Only its identity depends on where or when the run took place, so the rest of a cluster's
+ * The record of a run. Only its identity and its checks depend on where or when the run took place, so the rest of a cluster's
  * manifest is the reference's, byte for byte.
  *
  * @param identity of a run on a cluster, which no other has; null for the reference
+ * @param checks how a cluster guarded the run against wrong bits, a word for each way
  * @param results the SHA-256 of each, by its name
  * @param account null if the run had not finished: it was cancelled, was stopped by an error, or was still going
  */
 public record Manifest(
         @Nullable String identity,
+        List<String> checks,
         Provenance provenance,
         Map<String, String> results,
         @Nullable Account account) {
@@ -26,13 +28,25 @@ public record Manifest(
         results = new TreeMap<>(results);
     }
 
-    /** Describes a run by what a cluster keeps of it. */
+    /** Describes a run that nothing has checked. */
+    public Manifest(
+            @Nullable String identity, Provenance provenance, Map<String, String> results, @Nullable Account account) {
+        this(identity, List.of(), provenance, results, account);
+    }
+
+    /** Describes a run by what a cluster keeps of it. Unless its results {@code areAllProven} to have been saved, no twin vouches for them. */
     public static Manifest of(
-            String identity, Origin origin, InputHashes inputs, List<SavedResult> saved, @Nullable Outcome outcome) {
+            String identity,
+            Origin origin,
+            InputHashes inputs,
+            List<SavedResult> saved,
+            boolean areAllProven,
+            @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.sha256()));
         return new Manifest(
                 identity,
+                origin.checks().confirm() && areAllProven ? List.of("confirmed") : List.of(),
                 new Provenance(
                         origin.name(),
                         origin.jar().sha256(),

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 // and control characters are written as Unicode escapes are in Java.
 //
 //   idem-manifest 2
-//   run IDENTITY                             only for a run on a cluster
+//   run IDENTITY CHECK...                    only for a run on a cluster; a word for each way in which it was checked
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
 //   idem BUILD                               the rest of the line of `idem --version`; format 1 lacks it
@@ -54,7 +54,7 @@ public final class ManifestText {
         List<String> lines = new ArrayList<>();
         lines.add(HEADER + " " + VERSION);
         if (manifest.identity() != null) {
-            lines.add("run " + escape(manifest.identity()));
+            lines.add(("run " + escape(manifest.identity()) + " " + String.join(" ", manifest.checks())).strip());
         }
         lines.add("program " + from.jarSha256() + " " + from.codeSha256() + " " + escape(from.name()));
         lines.add("jdk " + escape(from.jdk()));
@@ -102,14 +102,19 @@ public final class ManifestText {
             throw new InvalidInputException(
                     file, "is in a later version's format; verify it with that version of Idem, or a later one");
         }
-        String identity = isNext("run") ? take("run", 1)[0] : null;
+        List<String> run = isNext("run") ? List.of(take("run", 1)[0].split(" ")) : List.of();
         String[] program = take("program", 3);
         String jdk = take("jdk", 1)[0];
         String build = version.equals(WITHOUT_BUILD) ? "" : IDEM + take("idem", 1)[0];
         List<String> settings = settings();
         Provenance provenance =
                 new Provenance(program[2], program[0], program[1], jdk, build, hashes("input"), settings);
-        Manifest manifest = new Manifest(identity, provenance, hashes("result"), isNext("receipt") ? account() : null);
+        Manifest manifest = new Manifest(
+                run.isEmpty() ? null : run.getFirst(),
+                run.stream().skip(1).toList(),
+                provenance,
+                hashes("result"),
+                isNext("receipt") ? account() : null);
         if (!lines.subList(read, lines.size()).equals(List.of("end"))) {
             throw invalid(read + 1, "expected the last line, \"end\"");
         }

@@ -1,0 +1,192 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.frames.FaultyCore;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.run.Phase;
+import idem.engine.run.RunState;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Dice;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import idem.testkit.simulation.Verdict;
+import idem.testkit.simulation.Violation;
+import idem.testkit.simulation.Violation.Promise;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs with twins on whole simulated nodes. The property {@code idem.trials} says how many seeds each test takes. */
+@Execution(ExecutionMode.CONCURRENT)
+class TwinTest {
+    private static final int NODES = 8;
+    private static final Subject SHORT = Periods.on(4, 60);
+    private static final Subject LONG = Periods.on(4, 600);
+    private static final LoadedProgram FAULTY = FaultyCore.load(
+            LONG.inShards(Conditions.standard(NODES).shards()).submission().plan());
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("idem.trials", 10));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void faultsCostOnlyTime(long seed) {
+        Verdict verdict = ClusterSimulation.onOwnThread(() -> {
+            var dice = new Dice(seed);
+            ClusterSimulation simulation = cluster(SHORT, Conditions.draw(dice).on(dice.between(6, 9)), seed);
+            assertThat(simulation.start()).isTrue();
+            return simulation.finish(new RandomFaults(simulation.world, simulation.client)::areOver);
+        });
+
+        assertThat(verdict.violations()).isEmpty();
+    }
+
+    /** A flip may be lost with its node before anybody has seen its effect, and the run is then right. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void oneWrongBitIsNeverSavedUnderTheStandardFaults(long seed) {
+        ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(LONG, Conditions.standard(NODES), seed);
+            AtomicLong untilFlip = flipOnce(simulation.world, seed % 2 == 0);
+            assertThat(simulation.start()).isTrue();
+            simulation.await(
+                    "it was not placed",
+                    60 * Timeline.SECOND,
+                    () -> simulation
+                            .world
+                            .history
+                            .run()
+                            .filter(run -> run.ownerOf(0) >= 0)
+                            .isPresent());
+            new StandardFaults(simulation).strikeUntilStopped();
+            Verdict verdict = simulation.finish(() -> true);
+
+            RunState run = simulation.world.history.run().orElseThrow();
+            System.out.println("seed " + seed + ": " + run.phase() + " after "
+                    + run.results().size() + " results and " + run.recoveries() + " recoveries; " + run.error());
+            assertThat(untilFlip.get()).isNegative();
+            assertThat(verdict.violations()).allMatch(violation -> violation.promise() == Promise.P5);
+            assertThat(run.error()).matches("|.*(disagrees with its twin|not deterministic).*");
+            return true;
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDisagreementNamesAnObjectAndAMachineOfEachSide(boolean twinErrs) {
+        ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(LONG, Conditions.standard(NODES), 1);
+            flipOnce(simulation.world, twinErrs);
+            assertThat(simulation.start()).isTrue();
+
+            assertThat(simulation.finish(() -> true).violations())
+                    .map(Violation::promise)
+                    .containsExactly(Promise.P5);
+            assertThat(run(simulation, 1).state().error())
+                    .contains("they published different bytes as period-")
+                    .containsPattern(
+                            "the first object that differs is \\S+ by its request \\d+, on machine host[0246] .* and on machine host[1357] ");
+            assertThat(run(simulation, 2).state().phase()).isEqualTo(Phase.CANCELLED);
+            return true;
+        });
+    }
+
+    @Test
+    void aTwinThatIsCrowdedOutTakesItsRunBackWithIt() {
+        ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = underWay();
+            simulation.client.submit("rival", "", RunOptions.NONE, _ -> {});
+            simulation.await(
+                    "no rival ran",
+                    60 * Timeline.SECOND,
+                    () -> run(simulation, 1).ticket().shared());
+            simulation.await("nothing was requeued", 60 * Timeline.SECOND, () -> {
+                boolean isFirst = run(simulation, 2).ticket().attempt() == 0;
+                simulation.world.servers.stream()
+                        .filter(server -> isFirst && server.twin)
+                        .forEach(server -> server.node.runOutOfMemory(2));
+                return !isFirst;
+            });
+
+            assertThat(run(simulation, 1).ticket()).isEqualTo(run(simulation, 2).ticket());
+            assertThat(simulation.finish(() -> true).violations()).isEmpty();
+            return true;
+        });
+    }
+
+    @Test
+    void aRunWaitsWhileItsTwinHasNoNodeAndFailsIfThatIsCancelled() {
+        ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = underWay();
+            World world = simulation.world;
+            world.servers.stream().filter(server -> server.twin).forEach(server -> world.kill(server, true));
+            simulation.await(
+                    "it did not say so",
+                    60 * Timeline.SECOND,
+                    () -> simulation.client.cluster().orElseThrow().runs().stream()
+                            .anyMatch(run -> run.holdup().contains("--twin")));
+            var _ = simulation.client.ask(new Request.Cancel(2), Reply.Done.class);
+            simulation.await(
+                    "it went on",
+                    60 * Timeline.SECOND,
+                    () -> !run(simulation, 1).isRunning());
+
+            assertThat(world.violations).isEmpty();
+            assertThat(run(simulation, 1).state().error()).isEqualTo("its twin, run 2, was stopped");
+            return true;
+        });
+    }
+
+    private static ClusterSimulation underWay() {
+        ClusterSimulation simulation = cluster(LONG, Conditions.standard(NODES), 1);
+        assertThat(simulation.start()).isTrue();
+        simulation.await("nothing was saved", 60 * Timeline.SECOND, () -> !simulation.client.results.isEmpty());
+        return simulation;
+    }
+
+    /** Every other machine is for twins. */
+    private static ClusterSimulation cluster(Subject subject, Conditions conditions, long seed) {
+        var simulation = new ClusterSimulation(subject, conditions, ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        World world = simulation.world;
+        for (int i = 1; i < world.servers.size(); i += 2) {
+            world.servers.get(i).twin = true;
+        }
+        world.history.observe(entry -> entry.ledger.runs().forEach(run -> {
+            boolean isOnOtherSide = entry.ledger.roster().disks().stream()
+                    .filter(node -> node.who().twin() != run.isTwin())
+                    .anyMatch(
+                            node -> IntStream.of(run.state().course().nodes()).anyMatch(owner -> owner == node.node()));
+            if (isOnOtherSide || (run.isTwin() && !run.state().results().isEmpty())) {
+                world.breach(Promise.P1)
+                        .accept("run " + run.id() + " is on the other side's node, or is a twin with results");
+            }
+        }));
+        return simulation;
+    }
+
+    /** Flips a random bit of a random product on one side, and returns the count of products that are still to come before it. */
+    private static AtomicLong flipOnce(World world, boolean inTwin) {
+        var untilFlip = new AtomicLong(world.dice.upTo(2_500_000));
+        long bit = 1L << world.dice.between(0, 63);
+        FaultyCore.errAs(product -> untilFlip.getAndDecrement() == 0 ? product ^ bit : product);
+        world.servers.stream().filter(server -> server.twin == inTwin).forEach(server -> server.faultyProgram = FAULTY);
+        return untilFlip;
+    }
+
+    private static RunRecord run(ClusterSimulation simulation, long id) {
+        return simulation.world.history.ledger().run(id).orElseThrow();
+    }
+}

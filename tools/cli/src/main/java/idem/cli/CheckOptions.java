@@ -1,0 +1,24 @@
+package idem.cli;
+
+import idem.cluster.ledger.Checks;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how a run is guarded against a wrong bit. */
+final class CheckOptions {
+    /**
+     * Gains the certainty that no one machine or compiler has made a result wrong. It is off since it takes over three times
+     * the CPU. Turn it on for results that money moves on. See journal/a-second-opinion.md.
+     */
+    @Option(
+            names = "--confirm",
+            negatable = true,
+            description =
+                    "Compute everything twice, on other machines and with another compiler, and save only what agrees.")
+    private @Nullable Boolean confirm;
+
+    Checks checks(boolean confirmsByDefault) {
+        return Objects.requireNonNullElse(confirm, confirmsByDefault) ? Checks.CONFIRM : Checks.NONE;
+    }
+}
