@@ -29,6 +29,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [enforcing-at-run-time](enforcing-at-run-time.md): hidden waits, foreign references and disguised overflows, and how deep a recursion may go.
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
 - [looking-for-faults-of-c2](looking-for-faults-of-c2.md): upstream's reports, a generator of hot methods, and what the rewrites cost.
+- [a-second-opinion](a-second-opinion.md): twins, spot checks, and the replay of one object.
 - [a-judge-without-c2](a-judge-without-c2.md): how `verify`, `reference` and a whole cluster do without the optimizing compiler.
 - [why-the-optimizing-compiler-stays](why-the-optimizing-compiler-stays.md): what it would cost to do without the compiler that has been wrong.
 

@@ -18,7 +18,14 @@ final class CheckOptions {
                     "Compute everything twice, on other machines and with another compiler, and save only what agrees.")
     private @Nullable Boolean confirm;
 
+    @Option(
+            names = "--no-spot-checks",
+            description = "Don't replay samples of the run without the optimizing compiler.")
+    private boolean withoutSpotChecks;
+
     Checks checks(boolean confirmsByDefault) {
-        return Objects.requireNonNullElse(confirm, confirmsByDefault) ? Checks.CONFIRM : Checks.NONE;
+        return Objects.requireNonNullElse(confirm, confirmsByDefault)
+                ? Checks.CONFIRM
+                : withoutSpotChecks ? Checks.NONE : Checks.SPOT;
     }
 }

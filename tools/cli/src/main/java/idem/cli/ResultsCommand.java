@@ -105,7 +105,8 @@ final class ResultsCommand extends Subcommand {
                 status.identity(),
                 status.origin(),
                 results,
-                status.unconfirmed().isEmpty(),
+                Manifest.checksOf(
+                        status.origin(), status.error(), status.unconfirmed().isEmpty()),
                 status.outcome(),
                 client::fetchUnlessGone);
         int exitCode = print(
@@ -156,11 +157,15 @@ final class ResultsCommand extends Subcommand {
         if (out != null) {
             out.finish();
         }
+        Origin origin = Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN);
         saveManifest(
                 listing.identity(),
-                Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
+                origin,
                 listing.results(),
-                listing.unconfirmed().isEmpty(),
+                Manifest.checksOf(
+                        origin,
+                        errorOf(listing, Optional.empty()),
+                        listing.unconfirmed().isEmpty()),
                 listing.wholeStop().map(RunListing.Stop::outcome).orElse(null),
                 folders::read);
         Optional<Outcome> outcome = listing.wholeStop()
@@ -207,7 +212,7 @@ final class ResultsCommand extends Subcommand {
             String identity,
             Origin origin,
             List<SavedResult> results,
-            boolean areAllProven,
+            List<String> checks,
             @Nullable BlobRef outcome,
             Function<BlobRef, Optional<byte[]>> source) {
         manifest.save(() -> {
@@ -221,7 +226,7 @@ final class ResultsCommand extends Subcommand {
                 stderr().println("warning: the run's receipt was not found, so the manifest lacks it");
             }
             return Manifest.of(
-                    identity, origin, inputs.orElse(InputHashes.NONE), results, areAllProven, account.orElse(null));
+                    identity, origin, inputs.orElse(InputHashes.NONE), results, checks, account.orElse(null));
         });
     }
 

@@ -150,7 +150,9 @@ final class SubmitCommand extends Subcommand {
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
             lastWords.replace("run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`");
-            submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
+            if (twinOf == null) {
+                submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
+            }
             json.nameRun(run.id(), run.identity());
             boolean isRetry = !run.identity().equals(identity.toString());
             String news = candidate.name() + " is run " + run.id()

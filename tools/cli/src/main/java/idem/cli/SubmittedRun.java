@@ -128,7 +128,8 @@ final class SubmittedRun {
                 status.origin(),
                 inputsOrWarn(err),
                 saved,
-                status.unconfirmed().isEmpty(),
+                Manifest.checksOf(
+                        status.origin(), status.error(), status.unconfirmed().isEmpty()),
                 outcome));
         return new End(status, outcome);
     }

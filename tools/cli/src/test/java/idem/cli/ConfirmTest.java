@@ -45,7 +45,8 @@ class ConfirmTest {
             assertThat(ask("submit", "hello", "--twin-of", 2).out()).startsWith("3");
             assertThat(ask("submit", "hello", "--twin-of", 2).out()).startsWith("3");
 
-            assertThat(ask("wait").exitCode()).isZero();
+            Invocation waited = ask("wait");
+            assertThat(waited.exitCode()).as(waited.err()).isZero();
             assertThat(ask("results", "--json").out()).contains("\"run\":2", "sha256");
             assertThat(ask("results", 3, "--json").out()).doesNotContain("sha256");
             assertThat(ask("runs").out()).contains("twin of hello");

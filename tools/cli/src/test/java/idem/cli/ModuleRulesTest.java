@@ -113,6 +113,7 @@ class ModuleRulesTest {
                         "LogBuffer",
                         "CheckProcess",
                         "CheckQueue",
+                        "ReplayProcess",
                         "Watchdog");
     }
 

@@ -73,12 +73,12 @@ final class Client {
     }
 
     void submit() {
-        submit(false);
+        submit(Checks.NONE);
     }
 
-    void submit(boolean withTwin) {
-        submit("only", "", RunOptions.NONE.with(withTwin ? Checks.CONFIRM : Checks.NONE), run -> {
-            if (withTwin) {
+    void submit(Checks checks) {
+        submit("only", "", RunOptions.NONE.with(checks), run -> {
+            if (checks.confirm()) {
                 submit("twin", "", RunOptions.NONE.with(Checks.ofTwin("only")), _ -> {});
             }
             watch(run);

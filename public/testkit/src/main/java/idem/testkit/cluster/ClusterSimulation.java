@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -47,6 +48,10 @@ public final class ClusterSimulation {
     final World world;
     final Client client;
     final Subject subject;
+
+    /** Those of the first run. */
+    Checks checks = Checks.NONE;
+
     private final long seed;
     private final Map<Long, Map<Promise, Checker>> checkersByRun = new HashMap<>();
     private Ledger seen = Ledger.EMPTY;
@@ -113,7 +118,7 @@ public final class ClusterSimulation {
     boolean start() {
         boolean joined = await("the cluster did not form", REST_PATIENCE_NS, this::isSettled);
         if (joined) {
-            client.submit(world.servers.stream().anyMatch(server -> server.twin));
+            client.submit(checks);
         }
         return joined;
     }

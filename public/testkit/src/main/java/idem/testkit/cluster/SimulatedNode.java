@@ -16,6 +16,8 @@ import idem.engine.host.UncommittedBudget;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.replay.Replays;
+import idem.engine.replay.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +29,8 @@ import java.util.concurrent.Future;
 /** One life of one process: a production node, and the models that it is handed. */
 final class SimulatedNode implements Machine {
     private static final Duration HOST_TICK = Duration.ofMillis(20);
+
+    private static final long REPLAY_NS = 20_000_000;
 
     final Core core;
     final ModelLinks links;
@@ -132,6 +136,7 @@ final class SimulatedNode implements Machine {
                 world.conditions.settings(),
                 _ -> Objects.requireNonNullElseGet(links.server.faultyProgram, () -> world.layout.loadedOn(node)));
         host.join(backlogs);
+        host.useReplayer((_, sample, _) -> core.offload(() -> replay(sample, node)));
         var released = new CompletableFuture<Void>();
         tick(host, released);
         hosts.put(run, host);
@@ -159,6 +164,12 @@ final class SimulatedNode implements Machine {
 
     boolean hosts(long run) {
         return hosts.containsKey(run);
+    }
+
+    private Verdict replay(byte[] sample, int node) {
+        Verdict verdict = Replays.judge(sample, world.layout.loadedOn(node), () -> false);
+        world.coverage.add("stretches replayed", verdict.same());
+        return verdict.costing(REPLAY_NS, 0);
     }
 
     private void tick(RunHost host, Future<?> released) {

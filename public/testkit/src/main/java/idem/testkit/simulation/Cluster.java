@@ -19,6 +19,11 @@ final class Cluster {
     final Dice dice;
     final Conditions conditions;
     final Layout layout;
+
+    /** Null unless stretches of the run are to be replayed. */
+    @Nullable
+    StretchReplays replays;
+
     final Wires wires;
 
     /** The packets for hosts that a test wants lost. */

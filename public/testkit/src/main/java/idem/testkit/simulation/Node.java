@@ -138,6 +138,9 @@ final class Node implements Network, Threads {
     private void receive(int from, byte[] packet) {
         RunHost receiver = host;
         receiver.receive(from, packet);
+        if (cluster.replays != null && PacketKind.of(packet) == PacketKind.DIRECTION) {
+            receiver.offerTo(cluster.replays.current());
+        }
         if (receiver.isSpent()) {
             receiver.close();
             host = newHost();

@@ -72,7 +72,16 @@ public final class Simulation {
 
     /** Runs without faults, but suspends objects at every poll, and each time replaces them with a restored snapshot. */
     public static Verdict runWithRoundTrips(Subject subject) {
-        return run(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
+        return runAndReplay(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
+    }
+
+    /** As {@link #run}, and then replays many stretches of the run, as a spot check would. */
+    static Verdict runAndReplay(Subject subject, Conditions conditions, long seed) {
+        return onOwnThread(() -> {
+            var simulation = new Simulation(subject, conditions, seed);
+            simulation.cluster.replays = new StretchReplays(simulation.cluster.timeline);
+            return simulation.finish();
+        });
     }
 
     static Verdict run(Subject subject, Conditions conditions, long seed) {
@@ -97,6 +106,9 @@ public final class Simulation {
 
     Verdict finish() {
         var _ = runUntil(() -> false);
+        if (cluster.replays != null) {
+            cluster.replays.judge(cluster.layout.loadedOn(0), cluster.coverage, breach(Promise.P5));
+        }
         if (seen.phase() == Phase.RUNNING) {
             breach(Promise.PROGRESS)
                     .accept("the run is stuck in epoch " + seen.course().epoch());

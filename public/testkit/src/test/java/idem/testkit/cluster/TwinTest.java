@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
@@ -86,7 +87,7 @@ class TwinTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDisagreementNamesAnObjectAndAMachineOfEachSide(boolean twinErrs) {
+    void aDisagreementNamesTheObjectThatErredAndAMachineOfEachSide(boolean twinErrs) {
         ClusterSimulation.onOwnThread(() -> {
             ClusterSimulation simulation = cluster(LONG, Conditions.standard(NODES), 1);
             flipOnce(simulation.world, twinErrs);
@@ -98,7 +99,7 @@ class TwinTest {
             assertThat(run(simulation, 1).state().error())
                     .contains("they published different bytes as period-")
                     .containsPattern(
-                            "the first object that differs is \\S+ by its request \\d+, on machine host[0246] .* and on machine host[1357] ");
+                            "the first object that differs is policy-\\d+ by its request \\d+, on machine host[0246] .* and on machine host[1357] ");
             assertThat(run(simulation, 2).state().phase()).isEqualTo(Phase.CANCELLED);
             return true;
         });
@@ -160,6 +161,7 @@ class TwinTest {
     /** Every other machine is for twins. */
     private static ClusterSimulation cluster(Subject subject, Conditions conditions, long seed) {
         var simulation = new ClusterSimulation(subject, conditions, ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        simulation.checks = Checks.CONFIRM;
         World world = simulation.world;
         for (int i = 1; i < world.servers.size(); i += 2) {
             world.servers.get(i).twin = true;

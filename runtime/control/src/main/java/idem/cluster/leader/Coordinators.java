@@ -15,6 +15,7 @@ import idem.cluster.transport.RunTag;
 import idem.cluster.twin.Confirmation;
 import idem.cluster.twin.Sides;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.coordinator.SpotChecks;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
@@ -367,7 +368,12 @@ final class Coordinators {
                             given.blobs(),
                             command -> propose(run, command, confirmation),
                             loop::nanoTime);
-                    coordinator.setMayFinish(confirmation == null && !record.isTwin());
+                    if (confirmation != null || record.isTwin()) {
+                        coordinator.setMayFinish(false);
+                        coordinator.logTurns();
+                    } else if (record.origin().checks().spot()) {
+                        coordinator.spotCheck(new RosterMachines(term), SpotChecks.Budget.USUAL);
+                    }
                     coordinator.whenOutOfMemory(
                             why -> CompletableFuture.runAsync(() -> queue.outOfMemory(record, why), term.loop()));
                     return new Tagged(tag, coordinator, confirmation);

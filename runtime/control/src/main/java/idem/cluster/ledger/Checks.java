@@ -7,13 +7,18 @@ import idem.verifier.stored.Tag;
  *
  * @param confirm whether it saves only what a twin has computed too
  * @param twinOf the identity of the run that this one only confirms, or empty
+ * @param spot whether samples of it are replayed
  */
-public record Checks(@Tag(1) boolean confirm, @Tag(2) String twinOf) {
-    public static final Checks NONE = new Checks(false, "");
-    public static final Checks CONFIRM = new Checks(true, "");
+public record Checks(
+        @Tag(1) boolean confirm,
+        @Tag(2) String twinOf,
+        @Tag(3) boolean spot) {
+    public static final Checks NONE = new Checks(false, "", false);
+    public static final Checks SPOT = new Checks(false, "", true);
+    public static final Checks CONFIRM = new Checks(true, "", false);
 
     public static Checks ofTwin(String identity) {
-        return new Checks(false, identity);
+        return new Checks(false, identity, false);
     }
 
     public boolean isTwin() {

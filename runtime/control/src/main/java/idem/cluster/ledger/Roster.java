@@ -207,4 +207,13 @@ public record Roster(
                 missed,
                 erasedAt);
     }
+
+    /** Names the machine of a node's process, for an operator who is to look into it. */
+    public String describeMachine(int node) {
+        return disks().stream()
+                .filter(record -> record.node() == node || record.former() == node)
+                .map(record -> "machine " + record.who().machine() + " (" + record.address() + ")")
+                .findAny()
+                .orElse("a node that has gone");
+    }
 }

@@ -3,11 +3,11 @@ package idem.cluster.twin;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.coordinator.HistorySurvey;
 import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
-import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +34,11 @@ public final class Confirmation {
 
     private @Nullable RunRecord latestTwin;
     private @Nullable String disagreement;
+
+    /** When each published the result that they disagree about, by its own clock. The cause is before that. */
+    private long publishedUs = Long.MAX_VALUE;
+
+    private long twinPublishedUs = Long.MAX_VALUE;
     private long agreedUntilNs;
     private boolean haveEndedAlike;
 
@@ -42,8 +47,9 @@ public final class Confirmation {
      * It returns nothing if that would neither save a result nor let the shard go on.
      */
     public Optional<RunCommand.Save> agreedPart(RunCommand.Save save, List<SavedResult> saved) {
-        List<SavedResult> agreed =
-                save.results().stream().takeWhile(this::isClaimed).toList();
+        List<SavedResult> agreed = save.results().stream()
+                .takeWhile(result -> isClaimed(result, save.traces()))
+                .toList();
         if (agreed.size() == save.results().size()) {
             return Optional.of(save);
         }
@@ -64,17 +70,22 @@ public final class Confirmation {
             compareEnds(run.coordinator(), twin.coordinator());
             return Optional.empty();
         }
-        Optional<List<History>> own = run.coordinator().historiesSoFar();
-        Optional<List<History>> other = twin.coordinator().historiesSoFar();
-        if (own.isPresent() && other.isPresent()) {
-            return Optional.of(failure(locate(Difference.between(own.get(), other.get()), run, twin, roster)));
+        Optional<HistorySurvey.Findings> own = run.coordinator().survey(publishedUs);
+        Optional<HistorySurvey.Findings> other = twin.coordinator().survey(twinPublishedUs);
+        boolean isSurveyed = own.isPresent() && other.isPresent();
+        if (!isSurveyed && nowNs - agreedUntilNs < MOST_SURVEY_NS) {
+            return Optional.empty();
         }
-        return nowNs - agreedUntilNs > MOST_SURVEY_NS
-                ? Optional.of(failure(locate(List.of(), run, twin, roster)))
-                : Optional.empty();
+        List<String> first = isSurveyed ? locate(own.get(), other.get(), roster) : List.of();
+        String place = first.isEmpty()
+                ? "no object's history shows where that began; the run is on " + ownersOf(run, roster)
+                        + ", and its twin on " + ownersOf(twin, roster)
+                : "the first object that differs is " + String.join("; then ", first);
+        return Optional.of("it disagrees with its twin, so a processor or a compiler has erred: " + disagreement + "; "
+                + place + "; only results that both computed were saved, so check those machines and submit it again");
     }
 
-    private boolean isClaimed(SavedResult result) {
+    private boolean isClaimed(SavedResult result, List<ResultTrace> traces) {
         if (latestTwin == null || disagreement != null) {
             return false;
         }
@@ -83,6 +94,10 @@ public final class Confirmation {
             disagreement = "only the run published " + result.name();
         } else if (!claims.isEmpty() && !claims.getFirst().sha256().equals(result.sha256())) {
             disagreement = "they published different bytes as " + result.name();
+        }
+        if (disagreement != null) {
+            publishedUs = timeOf(result, traces);
+            twinPublishedUs = timeOf(result, latestTwin.state().trace().results());
         }
         return !claims.isEmpty() && disagreement == null;
     }
@@ -98,23 +113,21 @@ public final class Confirmation {
         run.setMayFinish(haveEndedAlike);
     }
 
-    private String failure(String place) {
-        return "it disagrees with its twin, so a processor or a compiler has erred: " + disagreement + "; " + place
-                + "; only results that both computed were saved, so check those machines and submit it again";
+    private static long timeOf(SavedResult result, List<ResultTrace> traces) {
+        return traces.stream()
+                .filter(trace -> trace.name().equals(result.name()))
+                .mapToLong(ResultTrace::publishedUs)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
-    private static String locate(List<Difference> found, Side run, Side twin, Roster roster) {
-        if (found.isEmpty()) {
-            return "no object's history shows where that began; the run is on " + ownersOf(run, roster)
-                    + ", and its twin on " + ownersOf(twin, roster);
-        }
-        List<String> first = found.stream()
+    private static List<String> locate(HistorySurvey.Findings run, HistorySurvey.Findings twin, Roster roster) {
+        return Difference.between(run, twin).stream()
                 .limit(MOST_NAMED)
-                .map(one -> one.object() + " by its request " + one.byRequest() + ", on "
-                        + describe(run.coordinator().ownerOfObject(one.id()), roster) + " and on "
-                        + describe(twin.coordinator().ownerOfObject(one.id()), roster))
+                .map(one -> run.histories().get(one.object()).name() + " by its request " + one.byRequest() + ", on "
+                        + roster.describeMachine(run.nodeOf().applyAsInt(one.object())) + " and on "
+                        + roster.describeMachine(twin.nodeOf().applyAsInt(one.object())))
                 .toList();
-        return "the first object that differs is " + String.join("; then ", first);
     }
 
     private static String ownersOf(Side side, Roster roster) {
@@ -124,14 +137,6 @@ public final class Confirmation {
                 .toArray();
         return nodes.length > MOST_NAMED
                 ? nodes.length + " nodes"
-                : IntStream.of(nodes).mapToObj(node -> describe(node, roster)).collect(Collectors.joining(", "));
-    }
-
-    private static String describe(int node, Roster roster) {
-        return roster.disks().stream()
-                .filter(record -> record.node() == node)
-                .map(record -> "machine " + record.who().machine() + " (" + record.address() + ")")
-                .findAny()
-                .orElse("a node that has gone");
+                : IntStream.of(nodes).mapToObj(roster::describeMachine).collect(Collectors.joining(", "));
     }
 }

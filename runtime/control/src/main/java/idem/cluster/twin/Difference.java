@@ -1,41 +1,69 @@
 package idem.cluster.twin;
 
+import idem.engine.coordinator.HistorySurvey;
+import idem.engine.protocol.TurnEnd;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Milestones;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * An object whose history differs between a run and its twin.
+ * An object that differs between a run and its twin.
  *
- * @param byRequest the histories had parted by the end of this request, counted from 1
- * @param served the most requests that it has served on either side
+ * @param byRequest they had parted by the end of this request, counted from 1
  */
-record Difference(int id, String object, long byRequest, long served) {
-    /**
-     * Lists the objects that are seen to differ. Objects share no clock, so the first is the one that had parted after the
-     * least share of its requests.
-     */
-    static List<Difference> between(List<History> run, List<History> twin) {
+record Difference(int object, long byRequest) {
+    /** Lists the objects that are seen to differ, beginning with the one that seems to have done so first. */
+    static List<Difference> between(HistorySurvey.Findings run, HistorySurvey.Findings twin) {
+        Map<Difference, TurnEnd> twinsTurns = new HashMap<>();
+        twin.turns().forEach(turn -> twinsTurns.put(at(turn), turn));
+        List<TurnEnd> shared = run.turns().stream()
+                .filter(turn -> twinsTurns.containsKey(at(turn)))
+                .sorted(Comparator.comparingLong(TurnEnd::timeUs))
+                .toList();
+        Set<Integer> named = new HashSet<>();
+        List<Difference> inTurns = shared.stream()
+                .filter(turn -> differ(turn, twinsTurns.getOrDefault(at(turn), turn)) && named.add(turn.object()))
+                .map(Difference::at)
+                .toList();
+        boolean logsShowTheParting = !inTurns.isEmpty() && !inTurns.getFirst().equals(at(shared.getFirst()));
+        List<Difference> inHistories = logsShowTheParting ? List.of() : inHistories(run.histories(), twin.histories());
+        return inHistories.isEmpty() ? inTurns : inHistories;
+    }
+
+    private static Difference at(TurnEnd turn) {
+        return new Difference(turn.object(), turn.served());
+    }
+
+    /** A shard that has moved has counted what was sent from another point. */
+    private static boolean differ(TurnEnd one, TurnEnd other) {
+        return one.history() != other.history() || (one.sent() == other.sent() && one.sentHash() != other.sentHash());
+    }
+
+    /** Histories have no times, so the first is the object that had parted after the least share of its requests. */
+    private static List<Difference> inHistories(List<History> run, List<History> twin) {
         return IntStream.range(0, Math.min(run.size(), twin.size()))
-                .mapToObj(id -> of(id, run.get(id), twin.get(id)))
+                .mapToObj(id -> inHistory(id, run.get(id), twin.get(id)))
                 .flatMap(Optional::stream)
-                .sorted(Comparator.comparingDouble(found -> found.byRequest / (found.served + 1.0)))
+                .sorted(Comparator.comparingDouble(
+                        found -> found.byRequest / (run.get(found.object).served() + 1.0)))
                 .toList();
     }
 
-    private static Optional<Difference> of(int id, History one, History other) {
-        long served = Math.max(one.served(), other.served());
-        int agreeing = Milestones.agreeing(one.milestones(), other.milestones());
-        long nextSample = Milestones.requestAt(agreeing + 1);
+    private static Optional<Difference> inHistory(int id, History one, History other) {
+        long nextSample = Milestones.requestAt(Milestones.agreeing(one.milestones(), other.milestones()) + 1);
         if (nextSample <= Math.min(one.served(), other.served())) {
-            return Optional.of(new Difference(id, one.name(), nextSample, served));
+            return Optional.of(new Difference(id, nextSample));
         }
         boolean areLevel = one.served() == other.served() && one.hash() != 0 && other.hash() != 0;
         return areLevel && one.hash() != other.hash()
-                ? Optional.of(new Difference(id, one.name(), served, served))
+                ? Optional.of(new Difference(id, one.served()))
                 : Optional.empty();
     }
 }

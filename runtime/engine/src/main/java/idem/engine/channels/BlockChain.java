@@ -32,6 +32,10 @@ abstract class BlockChain {
         this.blocks = blocks;
     }
 
+    final long firstFullBlock() {
+        return firstFull;
+    }
+
     final boolean hasFullBlocks() {
         return firstFull != 0;
     }

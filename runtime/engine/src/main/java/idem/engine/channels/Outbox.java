@@ -67,6 +67,9 @@ public final class Outbox extends BlockChain implements Outlet {
 
     boolean isInBundle;
 
+    /** It is set only for a {@link ChannelTap}. */
+    long writtenBeforeTurn;
+
     @Nullable
     Shortcut shortcut;
 
@@ -107,6 +110,15 @@ public final class Outbox extends BlockChain implements Outlet {
 
     public Protocol protocol() {
         return requireNonNull(protocol);
+    }
+
+    /** Returns the lowest key that may still be sent. It is up to date between turns. */
+    public long lastKey() {
+        return lastKey;
+    }
+
+    public boolean isClosed() {
+        return closed;
     }
 
     public void markReferenced() {

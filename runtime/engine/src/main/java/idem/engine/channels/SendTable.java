@@ -46,6 +46,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     private @Nullable Caller caller;
     private long callerId;
+    private @Nullable ChannelTap tap;
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private final List<Outbox> writtenRemotely = new ArrayList<>();
 
@@ -76,6 +77,11 @@ public final class SendTable extends CursorPages implements Senders {
         caller = object;
         callerId = id;
         writerId = Thread.currentThread().threadId();
+    }
+
+    /** Has what is written from now on shown to a tap, or to none. Nothing may have been written in this turn. */
+    public void tap(@Nullable ChannelTap next) {
+        tap = next;
     }
 
     /** Moves what was written to receivers of this shard. No entry may be open, at either end. */
@@ -276,6 +282,9 @@ public final class SendTable extends CursorPages implements Senders {
     void joinTurn(Outbox outbox) {
         if (!outbox.isInTurn) {
             outbox.isInTurn = true;
+            if (tap != null) {
+                outbox.writtenBeforeTurn = outbox.written();
+            }
             (isLocal(outbox) ? writtenLocally : writtenRemotely).add(outbox);
             if (outbox.receiver() == callerId && !outbox.replies) {
                 caller().calledItself();
@@ -307,8 +316,11 @@ public final class SendTable extends CursorPages implements Senders {
         entryWriters.get(--openEntries).close();
     }
 
-    private static void leaveTurn(Outbox outbox) {
+    private void leaveTurn(Outbox outbox) {
         outbox.closeCursor();
+        if (tap != null) {
+            tap.read(outbox);
+        }
         outbox.isInTurn = false;
     }
 

@@ -15,7 +15,6 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.ShardRecord;
 import idem.engine.wire.RecordCodec;
-import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -63,8 +62,11 @@ public final class Coordinator {
     private boolean checkpointWanted;
     private boolean mayFinish = true;
 
-    /** It is null until {@link #historiesSoFar} is first called. */
-    private @Nullable OutcomeCollector survey;
+    /** It is null until {@link #survey} is first called. */
+    private @Nullable HistorySurvey survey;
+
+    private @Nullable SpotChecks spotChecks;
+    private boolean logsTurns;
 
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
@@ -111,22 +113,25 @@ public final class Coordinator {
         return outcomes.outcome();
     }
 
-    /** Asks the shards how far their objects have got. Call it until it has all their answers, which are from different moments. */
-    public synchronized Optional<List<History>> historiesSoFar() {
+    /** Has the shards remember their latest turns, for {@link #survey}. Call it before the first update. */
+    public synchronized void logTurns() {
+        logsTurns = true;
+    }
+
+    /** Asks the shards how far their objects have got, and about their turns until some time. Call it until it has all their answers. */
+    public synchronized Optional<HistorySurvey.Findings> survey(long untilUs) {
         if (known == null) {
             return Optional.empty();
         }
         if (survey == null) {
-            survey = new OutcomeCollector(Direction.SendHistories::new);
+            survey = new HistorySurvey(known.course().shards().size(), untilUs);
         }
-        List<ShardRecord> shards = known.course().shards();
-        survey.ask(shards, network, nanoClock.getAsLong());
-        return survey.parts() == shards.size() ? Optional.of(survey.outcome().histories()) : Optional.empty();
+        return survey.advance(known.state(), network, nanoClock.getAsLong());
     }
 
-    /** Returns the node that runs a wired object of the {@link #historiesSoFar}, or -1. */
-    public synchronized int ownerOfObject(int id) {
-        return known == null || survey == null ? -1 : known.state().ownerOf(survey.shardOf(id));
+    /** Has samples of the run replayed from now on, and fails it if one comes out otherwise. */
+    public synchronized void spotCheck(SpotChecks.Machines machines, SpotChecks.Budget budget) {
+        spotChecks = new SpotChecks(network, pool, machines, budget, nanoClock.getAsLong());
     }
 
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
@@ -173,7 +178,13 @@ public final class Coordinator {
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
+            if (logsTurns) {
+                pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
+            }
             broadcaster.announce(views, previous, checkpointWanted);
+        }
+        if (spotChecks != null && !course.ended()) {
+            spotChecks.advance(known.epoch().owners(), nanoClock.getAsLong());
         }
         decide(known);
         mover.lendTasks(known);
@@ -190,7 +201,12 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.Histories(Report.Ended soFar) -> {
+            case Report.Replayed replayed -> {
+                if (spotChecks != null) {
+                    spotChecks.hear(node, replayed, known.epoch().owners());
+                }
+            }
+            case Report.Histories soFar -> {
                 if (survey != null) {
                     survey.hear(soFar);
                 }
@@ -228,6 +244,9 @@ public final class Coordinator {
 
     private void hear(EpochContext now, int node, Report.Status status) {
         pool.hear(node, status);
+        if (spotChecks != null) {
+            spotChecks.hear(status);
+        }
         now.epoch().hear(node, status, network);
         results.hear(node, status, now.epoch().owners());
         mover.hear(now, node, status);
@@ -256,7 +275,10 @@ public final class Coordinator {
         if (!lost) {
             pool.judge(now.epoch().owners());
         }
-        if (now.epoch().owners().contains(Owner.NOBODY.node())) {
+        Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
+        if (alarm.isPresent()) {
+            proposer.decide(new RunCommand.Fail(alarm.get()));
+        } else if (now.epoch().owners().contains(Owner.NOBODY.node())) {
             mover.start(now);
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();

@@ -3,6 +3,7 @@ package idem.engine.coordinator;
 import idem.engine.protocol.Publications;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,8 @@ record TerminationDetector(int epoch, TerminationCounts census, int streak) {
     @Nullable
     String audit(List<SavedResult> saved) {
         if (census.imbalance() != 0) {
-            return "at the end, what objects had sent differed from what was received: a replay went another way, so the"
-                    + " program or a machine is not deterministic";
+            return "at the end, what objects had sent differed from what was received: a replay went another way"
+                    + RunState.EITHER_IS_WRONG;
         }
         if (!census.published().equals(Publications.of(saved))) {
             return "at the end, the " + census.published().count() + " results that objects had published were not the "

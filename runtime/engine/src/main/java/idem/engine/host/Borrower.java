@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import idem.engine.ports.Network;
+import idem.engine.replay.Sample;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.ShardEnvironment;
@@ -11,6 +12,7 @@ import idem.engine.tasks.TaskRunner;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Runs other nodes' tasks among this node's background ones. It is thread-safe. */
 final class Borrower {
@@ -28,8 +30,10 @@ final class Borrower {
         this.scheduler = scheduler;
     }
 
-    void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world) {
-        new Job(lender, loan, world).queue();
+    void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample) {
+        var job = new Job(lender, loan, world);
+        job.runner.offerTo(sample);
+        job.queue();
     }
 
     /** Estimates how long what it has borrowed will take. */

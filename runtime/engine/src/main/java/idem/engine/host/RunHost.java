@@ -17,6 +17,8 @@ import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
+import idem.engine.replay.Replayer;
+import idem.engine.replay.Sample;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardEnvironment;
@@ -62,6 +64,7 @@ public final class RunHost implements AutoCloseable {
     private final ViewAdopter adopter;
     private final Reporter reporter;
     private final Inspector inspector;
+    private final SpotChecker spotChecker;
     private final UncommittedBytes backlog;
     private final Runners runners = new Runners();
     private final Ownership ownership = new Ownership();
@@ -72,6 +75,7 @@ public final class RunHost implements AutoCloseable {
     private @Nullable OutOfMemoryError cutShort;
 
     private volatile @Nullable Consumer<String> restart;
+    private boolean logsTurns;
 
     public RunHost(
             int node,
@@ -116,6 +120,7 @@ public final class RunHost implements AutoCloseable {
         relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
+        spotChecker = new SpotChecker(node, network, nanoClock);
         var bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
@@ -149,6 +154,16 @@ public final class RunHost implements AutoCloseable {
     /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
     public void whenRestartIsNeeded(Consumer<String> action) {
         restart = action;
+    }
+
+    /** Gives it the means to check other hosts' samples. Until then it finds nothing in them. */
+    public synchronized void useReplayer(Replayer replayer) {
+        spotChecker.use(replayer);
+    }
+
+    /** Has the shards that are here now offer their turns and tasks to a sample. */
+    public void offerTo(Sample sample) {
+        runners.tellAll(shard -> shard.offerTo(sample));
     }
 
     /** Tells it of the heap that it shares. Until then it takes that to be endless. */
@@ -200,6 +215,7 @@ public final class RunHost implements AutoCloseable {
         }
         stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
         coalescer.tick();
+        spotChecker.tick();
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
         stateFetcher.tick();
@@ -277,6 +293,7 @@ public final class RunHost implements AutoCloseable {
 
     public synchronized Map<String, Long> counters() {
         Map<String, Long> counters = new HashMap<>(starter.counters());
+        counters.putAll(spotChecker.counters());
         counters.put("shards", (long) runners.size());
         counters.put("tasks_borrowed", borrower.tasksRun());
         counters.put("backlog_bytes", backlog.heldBytes());
@@ -315,10 +332,15 @@ public final class RunHost implements AutoCloseable {
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
-            case Direction.SendHistories(List<Integer> shards) ->
-                shards.forEach(index -> runners.tell(
-                        index,
-                        shard -> network.toCoordinator(shard.historiesSoFar().toPacket())));
+            case Direction.LogTurns _ -> logsTurns = true;
+            case Direction.TakeSample order -> spotChecker.begin(order).ifPresent(this::offerTo);
+            case Direction.Replay asked -> spotChecker.replay(asked, planFetch);
+            case Direction.SendHistories asked ->
+                asked.shards()
+                        .forEach(index -> runners.tell(
+                                index,
+                                shard -> network.toCoordinator(
+                                        shard.historiesSoFar(asked).toPacket())));
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
             case Direction.Successors named ->
                 named.successions()
@@ -353,7 +375,8 @@ public final class RunHost implements AutoCloseable {
     private void receive(int fromNode, TaskLoan loan) {
         switch (loan) {
             case TaskLoan.Out out -> {
-                var _ = world.thenAccept(surroundings -> borrower.borrow(fromNode, out, surroundings));
+                var _ = world.thenAccept(
+                        surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
             }
             case TaskLoan.Back back -> runners.tell(back.shard(), shard -> shard.takeBack(back));
         }
@@ -371,6 +394,9 @@ public final class RunHost implements AutoCloseable {
             adoptOrGiveUp(() -> {
                 network.dedicate(view.dedicated());
                 adopter.adopt(view);
+                if (logsTurns) {
+                    runners.tellAll(Shard::logTurns);
+                }
             });
         } else {
             // A new coordinator begins by telling every host what it probably knows.

@@ -40,8 +40,17 @@ public sealed interface Direction {
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
 
-    /** Asks how far the objects of these shards have got, whether or not the run has ended. */
-    record SendHistories(List<Integer> shards) implements Direction {}
+    /** Has all the host's shards remember how their latest turns ended, from now on. */
+    record LogTurns() implements Direction {}
+
+    /** Asks how far the objects of these shards have got, and for so many of the turns that each had logged by some time. */
+    record SendHistories(List<Integer> shards, long untilUs, int mostTurns) implements Direction {}
+
+    /** Has the host record a sample of what it computes, and send that to a {@code checker}. */
+    record TakeSample(long check, int checker, long longestCallNs, long mostReplayNs) implements Direction {}
+
+    /** From a host to its checker. */
+    record Replay(TakeSample order, int source, long overheadNs, byte[] sample) implements Direction {}
 
     /** Every shard has sealed its checkpoint of {@code epoch}, so these shards of the host's have had all its pins. */
     record PinsArrived(int epoch, List<Integer> shards) implements Direction {}

@@ -3,6 +3,7 @@ package idem.engine.protocol;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
+import idem.engine.replay.Verdict;
 import idem.engine.run.Progress;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
@@ -87,7 +88,10 @@ public sealed interface Report {
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
 
     /** The same with only the histories, of a shard that may go on. That of an object in the middle of a request has the hash 0. */
-    record Histories(Ended soFar) implements Report {}
+    record Histories(Ended soFar, List<TurnEnd> turns) implements Report {}
+
+    /** The host has replayed a sample of the {@code source}'s, which took that node {@code overheadNs} to record. It is sent only once. */
+    record Replayed(long check, int source, long overheadNs, Verdict verdict) implements Report {}
 
     /**
      * Goes with a status, unless it would be empty.

@@ -40,9 +40,14 @@ public record RunState(
         @Tag(10) Map<String, BlobRef> openChunks,
         @Tag(11) List<BlobRef> input) {
 
-    /** Ends the error of a run whose replay disagrees with a saved result. */
+    /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
             + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
+
+    /** Says whether a run that has failed with this error may have saved wrong results. */
+    public static boolean disputesResults(String error) {
+        return error.endsWith(EITHER_IS_WRONG);
+    }
 
     public static RunState submitted(BlobRef plan, List<BlobRef> packs, int shards) {
         return new RunState(

@@ -121,6 +121,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     boolean queued;
     boolean retired;
 
+    /** Null unless a stretch of it is being recorded. */
+    @Nullable
+    ObjectRecording recording;
+
     /** Whether it must stop serving a run after this request. */
     boolean interrupted;
 

@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import idem.engine.channels.Inbox;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
@@ -61,7 +62,7 @@ public final class OutcomeReporter {
                         population.traces));
     }
 
-    public static Report.Histories soFar(int shard, Population population) {
+    public static Report.Histories soFar(int shard, Population population, Direction.SendHistories asked) {
         List<ActiveObject> wired = population.objects().stream()
                 .filter(object -> !ObjectIds.isChild(object.id))
                 .toList();
@@ -69,10 +70,12 @@ public final class OutcomeReporter {
                 .map(object -> new History(
                         object.name, object.served, object.suspended == null ? object.history : 0, object.milestones))
                 .toList();
-        return new Report.Histories(new Report.Ended(
-                shard,
-                wired.stream().mapToInt(object -> (int) object.id).toArray(),
-                new Outcome(histories, Children.NONE, Map.of(), List.of(), List.of())));
+        return new Report.Histories(
+                new Report.Ended(
+                        shard,
+                        wired.stream().mapToInt(object -> (int) object.id).toArray(),
+                        new Outcome(histories, Children.NONE, Map.of(), List.of(), List.of())),
+                TurnLog.latest(population, asked.untilUs(), asked.mostTurns()));
     }
 
     static @Nullable Wait waitOf(ActiveObject object, LoadedProgram program) {

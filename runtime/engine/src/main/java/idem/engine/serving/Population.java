@@ -54,6 +54,9 @@ public final class Population implements ChannelTable.Receivers {
     /** Counts from before the checkpoint that this shard started from. */
     final Map<String, Long> servedEarlier = new HashMap<>();
 
+    @Nullable
+    TurnObserver observer;
+
     Children retired = Children.NONE;
     Thrown thrown = Thrown.NONE;
     Traces traces = Traces.NONE;

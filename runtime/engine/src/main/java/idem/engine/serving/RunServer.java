@@ -40,6 +40,9 @@ final class RunServer extends OpenRun {
         served = (int) (receiver.served - before);
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
+        if (receiver.recording != null) {
+            receiver.recording.run(this, method(), served, this::senderAt);
+        }
         close(served);
         return failure;
     }

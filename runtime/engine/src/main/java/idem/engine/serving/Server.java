@@ -115,6 +115,9 @@ public final class Server {
                 sends.beginTurn(object, object.id);
                 turn(object);
                 sends.endTurn();
+                if (population.observer != null) {
+                    population.observer.endTurn(object);
+                }
                 population.endTurn(object, wasHeld);
                 lookIfClassMayChange(object);
             }
@@ -142,12 +145,18 @@ public final class Server {
         if (!population.futures().borrowed().areFilled(object.id, object)) {
             return;
         }
+        if (population.observer != null) {
+            population.observer.beginTurn(object);
+        }
         if (object.protocol == null && object.failure == null) {
             bear(object);
             var _ = object.sealSpool();
         }
         long firstStep = steps;
         while ((object.state != null || object.spool != null) && (object.heldBy == null || mayGoOn(object))) {
+            if (object.recording != null) {
+                object.recording.betweenSteps();
+            }
             if (channelTable.takePhaseEnd() && steps - firstStep > 1) {
                 population.wake(object);
                 return;
@@ -273,6 +282,9 @@ public final class Server {
             future = Words.getLong(entry.array(), argumentsEnd);
         }
         object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+        if (object.recording != null) {
+            object.recording.request(inbox, entry, future);
+        }
         Object result = null;
         Throwable failure = null;
         try {

@@ -32,6 +32,9 @@ final class ServicePolicies {
         }
         if (object.state instanceof Selective selective) {
             if (object.chosen == ActiveObject.NOT_CHOSEN) {
+                if (object.recording != null) {
+                    object.recording.askedForSender();
+                }
                 object.chosen = ask(selective);
                 var _ = object.sealSpool();
                 sends.deliverLocally();

@@ -166,7 +166,8 @@ public final class Services extends Activity {
 
     @Override
     public InputReader input() {
-        return population.program().input();
+        ObjectRecording recording = running().recording;
+        return recording == null ? population.program().input() : recording.input;
     }
 
     @Override

@@ -18,11 +18,15 @@ import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
+import idem.engine.replay.Sample;
 import idem.engine.run.Progress;
+import idem.engine.run.RunState;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
 import idem.engine.serving.ObjectInspector;
+import idem.engine.serving.ObjectSampler;
 import idem.engine.serving.OutcomeReporter;
+import idem.engine.serving.TurnLog;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Arrival;
@@ -93,10 +97,7 @@ public final class Shard {
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
-                parts.driver.fail(
-                        describe(e.channel()) + ": " + e.getMessage()
-                                + "; the program or a machine is not deterministic, and nothing more will be published",
-                        e);
+                parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
                 throw new ShardCancellation();
             }
         }
@@ -390,8 +391,17 @@ public final class Shard {
         return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
     }
 
-    public Report.Histories historiesSoFar() {
-        return OutcomeReporter.soFar(parts.index, parts.population);
+    public void offerTo(Sample sample) {
+        ObjectSampler.attach(parts.population, sample);
+        slices.offerTasksTo(sample);
+    }
+
+    public void logTurns() {
+        TurnLog.attach(parts.population, parts.world.trace().clock());
+    }
+
+    public Report.Histories historiesSoFar(Direction.SendHistories asked) {
+        return OutcomeReporter.soFar(parts.index, parts.population, asked);
     }
 
     public ObjectSummary glance(Map<String, Double> coresByObject) {

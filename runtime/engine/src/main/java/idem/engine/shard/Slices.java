@@ -1,6 +1,7 @@
 package idem.engine.shard;
 
 import idem.engine.insight.CoreActivity;
+import idem.engine.replay.Sample;
 import idem.engine.scheduling.Work;
 import idem.engine.serving.ObjectInspector;
 import idem.engine.serving.Server;
@@ -44,6 +45,10 @@ final class Slices {
     /** Returns the time from which the shard is charged for its thread. */
     long enteredNs() {
         return enteredNs;
+    }
+
+    void offerTasksTo(Sample sample) {
+        taskRunner.offerTo(sample);
     }
 
     long steps() {

@@ -24,6 +24,10 @@ final class Execution extends TaskActivity {
     /** How long the task has run since it last went to the back of the queue. */
     long stintNs;
 
+    /** Null unless the task is being recorded. */
+    @Nullable
+    TaskRecording recording;
+
     Execution(LoadedProgram program) {
         this.program = program;
     }
@@ -36,12 +40,13 @@ final class Execution extends TaskActivity {
         identities = 0;
         logged = 0;
         trace = null;
+        recording = null;
         return this;
     }
 
     @Override
     public InputReader input() {
-        return program.input();
+        return recording == null ? program.input() : recording.input;
     }
 
     @Override

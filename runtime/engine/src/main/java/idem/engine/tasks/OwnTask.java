@@ -84,6 +84,11 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
         return result != null;
     }
 
+    /** Returns the words of its reply, or null until it has finished. */
+    public int @Nullable [] reply() {
+        return result;
+    }
+
     /** Returns the size of its value, or zero until it has one. */
     public long valueBytes() {
         return result == null ? 0 : (long) Integer.BYTES * result.length;

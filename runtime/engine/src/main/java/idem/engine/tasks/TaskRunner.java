@@ -12,6 +12,7 @@ import idem.engine.frames.Continuation;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.Dispatcher;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.replay.Sample;
 import idem.verifier.heap.RawFields;
 import idem.verifier.outcome.Route;
 import idem.verifier.outcome.ThrowSite;
@@ -58,6 +59,7 @@ public final class TaskRunner implements Dispatcher {
     private long lookedNs;
     private long steps;
     private long latestCaller;
+    private @Nullable Sample sample;
 
     /**
      * Makes a runner.
@@ -87,6 +89,11 @@ public final class TaskRunner implements Dispatcher {
     /** Counts the times that a task was started or resumed. */
     public long steps() {
         return steps;
+    }
+
+    /** Offers the tasks that it starts to a sample, until that is closed. */
+    public void offerTo(@Nullable Sample next) {
+        sample = next;
     }
 
     /** Returns the id of the object whose task ran last. */
@@ -183,7 +190,12 @@ public final class TaskRunner implements Dispatcher {
     }
 
     private void finish(Task task, int[] reply) {
-        task.finish(reply, requireNonNullElse(task.execution, spare).trace);
+        Execution execution = requireNonNullElse(task.execution, spare);
+        if (execution.recording != null) {
+            execution.recording.finish(task, reply);
+            execution.recording = null;
+        }
+        task.finish(reply, execution.trace);
     }
 
     private void rotateIfDue(Task suspended, long ranNs) {
@@ -212,6 +224,10 @@ public final class TaskRunner implements Dispatcher {
         latestCaller = task.caller();
         Execution execution = task.execution != null ? task.execution : spare.resetFor(task);
         Activity.enter(execution);
+        if (sample != null && task.execution == null) {
+            execution.recording = TaskRecording.beginIfWanted(sample, task, program);
+            sample = sample.isOpen() ? sample : null;
+        }
         Continuation frames = execution.frames;
         execution.frames = null;
         Object result = null;

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -165,7 +166,13 @@ public final class ClusterClient implements AutoCloseable {
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
         return submit(
-                UUID.randomUUID(), RunOptions.NONE, name, program, jar, () -> new InputHashes(inputHashes), _ -> {});
+                UUID.randomUUID(),
+                RunOptions.NONE.with(Checks.SPOT),
+                name,
+                program,
+                jar,
+                () -> new InputHashes(inputHashes),
+                _ -> {});
     }
 
     /**

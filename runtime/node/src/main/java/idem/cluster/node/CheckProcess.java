@@ -92,6 +92,13 @@ final class CheckProcess {
 
     static Process start() throws IOException {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
+        return new ProcessBuilder(commandOf(CheckProcess.class, heapBytes))
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+    }
+
+    /** Returns the command for a JVM that starts quickly, and has no optimizing compiler. */
+    static List<String> commandOf(Class<?> main, long heapBytes) {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         // The cache is of full use only with the options that it was made with.
@@ -107,10 +114,8 @@ final class CheckProcess {
                 "-Xlog:disable",
                 "-cp",
                 System.getProperty("java.class.path"),
-                CheckProcess.class.getName());
-        return new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+                main.getName());
+        return command;
     }
 
     boolean isOf(byte[] code) {

@@ -54,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
 
     private final ProgramCache programs = new ProgramCache();
+    private final ReplayProcess replays = new ReplayProcess();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -226,6 +227,7 @@ public final class Node implements AutoCloseable {
     public void close() throws IOException {
         warmUp.close();
         checks.close();
+        replays.close();
         watchdog.close();
         transport.close();
         member.close();
@@ -384,7 +386,9 @@ public final class Node implements AutoCloseable {
         @Override
         public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
             warmUp.close();
-            return newHost(run, node, plan, network, blobs);
+            Hosted hosted = newHost(run, node, plan, network, blobs);
+            hosted.host().useReplayer(replays);
+            return hosted;
         }
 
         /** What waits for shards, or asks the file system, leaves the network's thread. */

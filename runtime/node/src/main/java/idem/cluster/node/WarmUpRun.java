@@ -3,6 +3,7 @@ package idem.cluster.node;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.transport.Service;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.coordinator.SpotChecks;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -27,6 +28,23 @@ final class WarmUpRun {
         Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
     }
 
+    private record OneMachine() implements SpotChecks.Machines {
+        @Override
+        public String machineOf(int node) {
+            return "";
+        }
+
+        @Override
+        public String describe(int node) {
+            return "this machine";
+        }
+
+        @Override
+        public boolean leads(int node) {
+            return false;
+        }
+    }
+
     private final WarmUpNetwork stage;
     private final HostFactory factory;
     private final long run;
@@ -45,6 +63,8 @@ final class WarmUpRun {
                 .along(submission.line());
         coordinator = new Coordinator(
                 stage.networkOf(stage.members().getFirst(), run), blobs, this::propose, System::nanoTime);
+        // Or a node's first sample would be slow, and would throw away the compiled code that it is taken in.
+        coordinator.spotCheck(new OneMachine(), SpotChecks.Budget.ENDLESS);
     }
 
     /**

@@ -2,8 +2,10 @@ package idem.cli.manifest;
 
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,19 +36,19 @@ public record Manifest(
         this(identity, List.of(), provenance, results, account);
     }
 
-    /** Describes a run by what a cluster keeps of it. Unless its results {@code areAllProven} to have been saved, no twin vouches for them. */
+    /** Describes a run by what a cluster keeps of it.  */
     public static Manifest of(
             String identity,
             Origin origin,
             InputHashes inputs,
             List<SavedResult> saved,
-            boolean areAllProven,
+            List<String> checks,
             @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.sha256()));
         return new Manifest(
                 identity,
-                origin.checks().confirm() && areAllProven ? List.of("confirmed") : List.of(),
+                checks,
                 new Provenance(
                         origin.name(),
                         origin.jar().sha256(),
@@ -57,5 +59,24 @@ public record Manifest(
                         inputs.settings()),
                 results,
                 outcome == null ? null : Account.of(outcome));
+    }
+
+    /**
+     * Returns the {@link #checks} of a run on a cluster.
+     *
+     * @param areAllProven whether all its results are known to have been saved. No twin vouches for one that a recovery only found.
+     */
+    public static List<String> checksOf(Origin origin, String error, boolean areAllProven) {
+        List<String> words = new ArrayList<>();
+        if (origin.checks().confirm() && areAllProven) {
+            words.add("confirmed");
+        }
+        if (origin.checks().spot()) {
+            words.add("spot-checks");
+        }
+        if (RunState.disputesResults(error)) {
+            words.add("disputed");
+        }
+        return words;
     }
 }

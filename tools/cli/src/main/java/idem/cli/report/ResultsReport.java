@@ -1,8 +1,10 @@
 package idem.cli.report;
 
 import idem.engine.run.Phase;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +27,15 @@ public record ResultsReport(
 
     /** The phase of a run whose end no disk shows. */
     static final String END_UNKNOWN = "end unknown";
+
+    public ResultsReport {
+        if (RunState.disputesResults(error)) {
+            remarks = new HashMap<>(remarks);
+            for (SavedResult result : results) {
+                remarks.putIfAbsent(result.name(), DISPUTED);
+            }
+        }
+    }
 
     public String text() {
         String listing = results.stream()
@@ -61,7 +72,7 @@ public record ResultsReport(
 
     /** Says why some results can't be had, if any can't. The advice says where missing ones were sought, and what to do. */
     public Optional<String> shortfall(String advice) {
-        if (remarks.containsValue(DISPUTED)) {
+        if (remarks.containsValue(DISPUTED) && !RunState.disputesResults(error)) {
             return Optional.of("the disks give two hashes for " + count(DISPUTED)
                     + " of the names, so those are left out; suspect a machine, and run the program again");
         }

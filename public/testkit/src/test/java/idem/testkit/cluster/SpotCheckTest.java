@@ -1,0 +1,85 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Checks;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.frames.FaultyCore;
+import idem.engine.run.RunState;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.Timeline;
+import idem.testkit.simulation.Verdict;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Spot checks on whole simulated nodes. The property {@code idem.trials} says how many seeds each test takes. */
+@Execution(ExecutionMode.CONCURRENT)
+class SpotCheckTest {
+    private static final int NODES = 8;
+    private static final Subject JOB = Periods.on(NODES, 1000);
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("idem.trials", 3));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void faultsRaiseNoAlarm(long seed) {
+        Verdict verdict = ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(seed);
+            assertThat(simulation.start()).isTrue();
+            simulation.await("nothing was saved", 60 * Timeline.SECOND, () -> !simulation.client.results.isEmpty());
+            new StandardFaults(simulation).strikeUntilStopped();
+            return simulation.finish(() -> true);
+        });
+
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.coverage().counts().get("stretches replayed")).isPositive();
+    }
+
+    /** A simulated node does few operations in its time, so this one errs in far more of them than a real one would. */
+    @Test
+    void anyNodeThatKeepsErringFailsTheRunAndIsNamed() {
+        Map<Long, String> errors =
+                seeds().boxed().collect(Collectors.toMap(seed -> seed, SpotCheckTest::errorWithFaultyNode));
+
+        assertThat(errors.values()).allMatch(RunState::disputesResults);
+        // A move replays work too, and may find the fault first.
+        errors.values().removeIf(error -> error.contains("a replay sent other messages"));
+        System.out.println("spot checks found " + errors.size() + " of " + seeds().count());
+        assertThat(errors)
+                .isNotEmpty()
+                .allSatisfy((seed, error) -> assertThat(error)
+                        .contains("repeated work of machine host" + seed % NODES)
+                        .doesNotContain("a spot check on machine host" + seed % NODES));
+    }
+
+    private static String errorWithFaultyNode(long seed) {
+        return ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(seed);
+            var products = new AtomicLong();
+            FaultyCore.errAs(product -> products.incrementAndGet() % 500 == 0 ? product ^ 1 : product);
+            simulation.world.servers.get((int) seed % NODES).faultyProgram =
+                    FaultyCore.load(simulation.world.layout.submission().plan());
+            assertThat(simulation.start()).isTrue();
+            while (simulation.client.stopped().isEmpty()) {
+                simulation.world.timeline.step();
+            }
+            return simulation.client.stopped().orElseThrow().error();
+        });
+    }
+
+    private static ClusterSimulation cluster(long seed) {
+        var simulation = new ClusterSimulation(JOB, Conditions.standard(NODES), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        simulation.checks = Checks.SPOT;
+        return simulation;
+    }
+}

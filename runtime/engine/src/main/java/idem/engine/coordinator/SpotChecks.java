@@ -1,0 +1,172 @@
+package idem.engine.coordinator;
+
+import idem.engine.ports.Member;
+import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.Report;
+import idem.engine.replay.Verdict;
+import idem.engine.run.RunState;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has one node after another record a sample of its work, and another replay it, as often as two budgets allow. One is a share
+ * of the run's CPU time. The other is a share of the clock, since a run may have to wait for any node that is held up. The
+ * coordinator calls it under its own lock.
+ *
+ * <p>A replaying process is dear to start, so all nodes share one, and a second checks that one's machine. They are on voters,
+ * which run no shards in a large cluster.
+ */
+public final class SpotChecks {
+    /** What a run must have set aside before it may start a process. */
+    private static final long START_NS = 400_000_000;
+
+    /** Of the clock, no more than this can be saved up, and so be spent at once. */
+    private static final long MOST_SAVED_NS = 200_000_000;
+
+    private static final long LEAST_CALL_NS = 20_000_000;
+    private static final long MOST_CALL_NS = 2_000_000_000;
+
+    /** About how many times as long a call may take without the optimizing compiler and the kernels. */
+    private static final int SLOWDOWN = 10;
+
+    private static final long SLACK_NS = 5_000_000_000L;
+    private static final System.Logger LOG = System.getLogger(SpotChecks.class.getName());
+
+    /** What the engine does not know of its nodes. */
+    public interface Machines {
+        /** Returns a name that is equal for the nodes of one machine. */
+        String machineOf(int node);
+
+        String describe(int node);
+
+        boolean leads(int node);
+    }
+
+    /**
+     * What checks may cost.
+     *
+     * @param checks a share of the time that shards have had workers, for recording and replaying
+     * @param starts another, for starting processes
+     * @param delay a share of the clock, for which nodes with shards may be held up
+     */
+    public record Budget(double checks, double starts, double delay) {
+        public static final Budget USUAL = new Budget(0.01, 0.02, 0.02);
+
+        /** For a run that exists only to exercise the checks. */
+        public static final Budget ENDLESS = new Budget(1e4, 1e4, 1e4);
+    }
+
+    private final Network network;
+    private final NodePool pool;
+    private final Machines machines;
+    private final Budget budget;
+    private final Random chance;
+    private final List<Integer> leftInRound = new ArrayList<>();
+    private final Set<Integer> started = new HashSet<>();
+    private long workNs;
+    private long checksNs;
+    private long startsNs;
+    private long delayLeftNs;
+    private long advancedNs;
+    private long check;
+    private boolean isUnderWay;
+    private long overdueNs;
+    private @Nullable String alarm;
+
+    SpotChecks(Network network, NodePool pool, Machines machines, Budget budget, long nowNs) {
+        this.network = network;
+        this.pool = pool;
+        this.machines = machines;
+        this.budget = budget;
+        chance = new Random(nowNs);
+        advancedNs = nowNs;
+        // So an answer to another coordinator does not pass for one to this.
+        check = nowNs;
+    }
+
+    /** Says why the run must fail, if it must. */
+    Optional<String> alarm() {
+        return Optional.ofNullable(alarm);
+    }
+
+    void hear(Report.Status status) {
+        workNs += status.loads().stream()
+                .mapToLong(load -> load.busyNs() + load.lendableNs())
+                .sum();
+    }
+
+    void hear(int checker, Report.Replayed replayed, Set<Integer> owners) {
+        LOG.log(Level.DEBUG, () -> "node " + checker + " says " + replayed);
+        Verdict verdict = replayed.verdict();
+        isUnderWay &= replayed.check() != check;
+        checksNs += replayed.overheadNs() + verdict.cpuNs();
+        startsNs += verdict.startNs();
+        delayLeftNs -= replayed.overheadNs()
+                + (owners.contains(checker)
+                        ? verdict.cpuNs() / pool.coresByNode().getOrDefault(checker, 1)
+                        : 0);
+        if (!verdict.difference().isEmpty() && alarm == null) {
+            alarm = "a spot check on " + machines.describe(checker) + " repeated work of "
+                    + machines.describe(replayed.source()) + " without the optimizing compiler, and disagrees about "
+                    + verdict.difference() + RunState.EITHER_IS_WRONG;
+        }
+    }
+
+    void advance(Set<Integer> owners, long nowNs) {
+        delayLeftNs = Math.min(MOST_SAVED_NS, delayLeftNs + (long) (budget.delay() * (nowNs - advancedNs)));
+        advancedNs = nowNs;
+        isUnderWay &= nowNs - overdueNs < 0;
+        if (isUnderWay
+                || delayLeftNs <= 0
+                || checksNs >= budget.checks() * workNs
+                || (started.isEmpty() && !affordsStart())) {
+            return;
+        }
+        leftInRound.removeIf(node -> !pool.isLive(node));
+        if (leftInRound.isEmpty()) {
+            pool.live().forEach(member -> leftInRound.add(member.node()));
+            Collections.shuffle(leftInRound, chance);
+        }
+        if (!leftInRound.isEmpty()) {
+            int source = leftInRound.removeLast();
+            checkerFor(source, owners).ifPresent(checker -> order(source, checker, nowNs));
+        }
+    }
+
+    private boolean affordsStart() {
+        return budget.starts() * workNs >= Math.max(startsNs, started.size() * START_NS) + START_NS;
+    }
+
+    /** A machine checks itself only while no other can. */
+    private Optional<Integer> checkerFor(int source, Set<Integer> owners) {
+        String machine = machines.machineOf(source);
+        boolean mayStart = affordsStart();
+        return pool.live().stream()
+                .filter(member ->
+                        started.contains(member.node()) || (mayStart && (member.voter() || member.node() == source)))
+                .map(Member::node)
+                .min(Comparator.<Integer, Boolean>comparing(
+                                node -> machines.machineOf(node).equals(machine))
+                        .thenComparing(node -> !started.contains(node))
+                        .thenComparing(machines::leads)
+                        .thenComparing(owners::contains));
+    }
+
+    private void order(int source, int checker, long nowNs) {
+        long longestCallNs = Math.clamp((long) (budget.checks() * workNs) / SLOWDOWN, LEAST_CALL_NS, MOST_CALL_NS);
+        long mostReplayNs = SLOWDOWN * longestCallNs + SLACK_NS;
+        started.add(checker);
+        isUnderWay = true;
+        overdueNs = nowNs + mostReplayNs + SLACK_NS;
+        network.toHost(source, new Direction.TakeSample(++check, checker, longestCallNs, mostReplayNs).toPacket());
+    }
+}

@@ -1,0 +1,71 @@
+package idem.engine.serving;
+
+import idem.engine.channels.ChannelTap;
+import idem.engine.protocol.TurnEnd;
+import idem.engine.trace.RunClock;
+import idem.verifier.program.ObjectIds;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers how a shard's latest turns ended. A run and its twin end many turns after the same requests, so their logs show
+ * where they parted, far more closely than a history's milestones do.
+ */
+public final class TurnLog implements TurnObserver {
+    private static final int MOST_TURNS = 1 << 14;
+
+    private final Population population;
+    private final RunClock clock;
+    private final Map<Long, ChannelTap> taps = new HashMap<>();
+    private final Deque<TurnEnd> turns = new ArrayDeque<>();
+    private @Nullable ChannelTap current;
+
+    private TurnLog(Population population, RunClock clock) {
+        this.population = population;
+        this.clock = clock;
+    }
+
+    public static void attach(Population population, RunClock clock) {
+        if (population.observer == null) {
+            population.observer = new TurnLog(population, clock);
+        }
+    }
+
+    /** Lists at {@code most} so many of the last turns to have ended by then. */
+    static List<TurnEnd> latest(Population population, long untilUs, int most) {
+        return population.observer instanceof TurnLog log
+                ? log.turns.reversed().stream()
+                        .filter(turn -> turn.timeUs() <= untilUs)
+                        .limit(most)
+                        .toList()
+                : List.of();
+    }
+
+    @Override
+    public void beginTurn(ActiveObject object) {
+        current = ObjectIds.isChild(object.id) ? null : taps.computeIfAbsent(object.id, _ -> new ChannelTap());
+        population.sends().tap(current);
+    }
+
+    @Override
+    public void endTurn(ActiveObject object) {
+        if (current != null && object.suspended == null) {
+            if (turns.size() == MOST_TURNS) {
+                turns.removeFirst();
+            }
+            turns.addLast(new TurnEnd(
+                    (int) object.id,
+                    object.served,
+                    object.history,
+                    current.sent.count(),
+                    current.sent.hash(),
+                    clock.nowUs()));
+        }
+        current = null;
+        population.sends().tap(null);
+    }
+}
