@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Checks;
+import idem.cluster.client.HashCache;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -10,6 +11,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -82,10 +84,12 @@ final class SubmitCommand extends Subcommand {
             throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
         }
         RunOptions booking = options.booking();
+        HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
+        program.use(hashes);
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
-                return submit(Candidate.toSubmit(program), booking, client);
+                return submit(Candidate.toSubmit(program), booking, client, hashes);
             }
         }
         // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
@@ -95,7 +99,7 @@ final class SubmitCommand extends Subcommand {
                     client.sendAhead(program.passedCode());
                     return true;
                 })) {
-            return submit(check.join(), booking, client);
+            return submit(check.join(), booking, client, hashes);
         } finally {
             program.passedCode().cancel(false);
         }
@@ -132,7 +136,7 @@ final class SubmitCommand extends Subcommand {
         return inputFrom == null ? program.asArguments(place) : program.asArguments(place, "--input-from=" + inputFrom);
     }
 
-    private int submit(Candidate candidate, RunOptions asked, ClusterClient client)
+    private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
         RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(client));
         client.expectCores(cores);
@@ -153,7 +157,8 @@ final class SubmitCommand extends Subcommand {
             if (twinOf == null) {
                 submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
             }
-            json.nameRun(run.id(), run.identity());
+            save(hashes);
+json.nameRun(run.id(), run.identity());
             boolean isRetry = !run.identity().equals(identity.toString());
             String news = candidate.name() + " is run " + run.id()
                     + (isRetry && twinOf == null ? ", which had that key already" : "");
@@ -169,6 +174,17 @@ final class SubmitCommand extends Subcommand {
             }
             stderr().println(news);
             return run.followAndReport(out, manifest, json, stderr());
+        }
+    }
+
+    /** A folder that can't be written is no reason to fail a run. */
+    private void save(HashCache hashes) {
+        try {
+            if (Files.isWritable(cluster.folder())) {
+                hashes.save();
+            }
+        } catch (IOException e) {
+            Errors.warn(stderr(), Errors.describe(e) + ", so the next submission will hash this input again");
         }
     }
 }

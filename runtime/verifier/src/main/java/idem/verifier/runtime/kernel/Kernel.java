@@ -14,6 +14,7 @@ import java.lang.invoke.MethodType;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ public final class Kernel {
     };
 
     private static final LongAdder ITERATIONS = new LongAdder();
+
+    private static final AtomicBoolean IS_COMPILING = new AtomicBoolean();
 
     private record Ready(MethodHandle code, int words, int fewestIterations) {}
 
@@ -125,6 +128,10 @@ public final class Kernel {
     private synchronized void request() {
         if (isRequested) {
             return;
+        } else if (!EAGER && IS_COMPILING.getAndSet(true)) {
+            // That may be the loop around this one, which would leave this with little to do.
+            work = 0;
+            return;
         }
         isRequested = true;
         if (EAGER) {
@@ -139,7 +146,15 @@ public final class Kernel {
                         .log(
                                 Level.WARNING,
                                 "a loop of " + host.getName() + " stays scalar, since compiling it failed: " + failure))
-                .start(this::compile);
+                .start(this::compileInTurn);
+    }
+
+    private void compileInTurn() {
+        try {
+            compile();
+        } finally {
+            IS_COMPILING.set(false);
+        }
     }
 
     /** A program could catch an exception, and so hide it from the test. */
