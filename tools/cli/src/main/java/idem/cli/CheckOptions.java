@@ -1,8 +1,6 @@
 package idem.cli;
 
 import idem.cluster.ledger.Checks;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say how a run is guarded against a wrong bit. */
@@ -13,10 +11,12 @@ final class CheckOptions {
      */
     @Option(
             names = "--confirm",
-            negatable = true,
             description =
                     "Compute everything twice, on other machines and with another compiler, and save only what agrees.")
-    private @Nullable Boolean confirm;
+    private boolean confirm;
+
+    @Option(names = "--no-confirm", description = "Don't, though that is the cluster's default.")
+    private boolean withoutConfirming;
 
     @Option(
             names = "--no-spot-checks",
@@ -24,7 +24,10 @@ final class CheckOptions {
     private boolean withoutSpotChecks;
 
     Checks checks(boolean confirmsByDefault) {
-        return Objects.requireNonNullElse(confirm, confirmsByDefault)
+        if (confirm && withoutConfirming) {
+            throw CommandException.badUsage("give either --confirm or --no-confirm, not both");
+        }
+        return confirm || (confirmsByDefault && !withoutConfirming)
                 ? Checks.CONFIRM
                 : withoutSpotChecks ? Checks.NONE : Checks.SPOT;
     }

@@ -2,8 +2,8 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.ledger.Checks;
 import idem.cluster.client.HashCache;
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -158,7 +158,7 @@ final class SubmitCommand extends Subcommand {
                 submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
             }
             save(hashes);
-json.nameRun(run.id(), run.identity());
+            json.nameRun(run.id(), run.identity());
             boolean isRetry = !run.identity().equals(identity.toString());
             String news = candidate.name() + " is run " + run.id()
                     + (isRetry && twinOf == null ? ", which had that key already" : "");

@@ -122,7 +122,7 @@ public final class Server {
                 services.enter(object);
                 sends.beginTurn(object, object.id);
                 turn(object);
-passOn();
+                passOn();
                 if (population.observer != null) {
                     population.observer.endTurn(object);
                 }
