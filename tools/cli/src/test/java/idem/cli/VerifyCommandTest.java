@@ -50,7 +50,7 @@ class VerifyCommandTest {
         Invocation run = Invocation.of(
                 "run", jar, "--input", input, "--out", folder.resolve("far"), "--manifest", other, "--nodes", 2);
         assertThat(run.exitCode()).as(run.err()).isZero();
-        assertThat(Files.readAllLines(other).get(1)).matches("run [0-9a-f-]{36}");
+        assertThat(Files.readAllLines(other).get(1)).matches("run [0-9a-f-]{36} spot-checks");
         assertThat(Files.readString(other).replaceFirst("\nrun .*", "")).isEqualTo(Files.readString(manifest));
     }
 
