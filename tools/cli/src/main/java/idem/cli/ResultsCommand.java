@@ -101,7 +101,14 @@ final class ResultsCommand extends Subcommand {
             }
             remarks.putAll(fetch(client, results, out));
         }
-        saveManifest(status.identity(), status.origin(), results, status.outcome(), client::fetchUnlessGone);
+        saveManifest(
+                status.identity(),
+                status.origin(),
+                results,
+                Manifest.checksOf(
+                        status.origin(), status.error(), status.unconfirmed().isEmpty()),
+                status.outcome(),
+                client::fetchUnlessGone);
         int exitCode = print(
                 new ResultsReport(
                         status.id(),
@@ -150,10 +157,15 @@ final class ResultsCommand extends Subcommand {
         if (out != null) {
             out.finish();
         }
+        Origin origin = Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN);
         saveManifest(
                 listing.identity(),
-                Objects.requireNonNullElse(listing.origin(), Origin.UNKNOWN),
+                origin,
                 listing.results(),
+                Manifest.checksOf(
+                        origin,
+                        errorOf(listing, Optional.empty()),
+                        listing.unconfirmed().isEmpty()),
                 listing.wholeStop().map(RunListing.Stop::outcome).orElse(null),
                 folders::read);
         Optional<Outcome> outcome = listing.wholeStop()
@@ -200,6 +212,7 @@ final class ResultsCommand extends Subcommand {
             String identity,
             Origin origin,
             List<SavedResult> results,
+            List<String> checks,
             @Nullable BlobRef outcome,
             Function<BlobRef, Optional<byte[]>> source) {
         manifest.save(() -> {
@@ -212,7 +225,8 @@ final class ResultsCommand extends Subcommand {
             if (outcome != null && account.isEmpty()) {
                 stderr().println("warning: the run's receipt was not found, so the manifest lacks it");
             }
-            return Manifest.of(identity, origin, inputs.orElse(InputHashes.NONE), results, account.orElse(null));
+            return Manifest.of(
+                    identity, origin, inputs.orElse(InputHashes.NONE), results, checks, account.orElse(null));
         });
     }
 
