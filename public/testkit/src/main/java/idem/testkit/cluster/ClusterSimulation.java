@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -47,6 +48,10 @@ public final class ClusterSimulation {
     final World world;
     final Client client;
     final Subject subject;
+
+    /** Those of the first run. */
+    Checks checks = Checks.NONE;
+
     private final long seed;
     private final Map<Long, Map<Promise, Checker>> checkersByRun = new HashMap<>();
     private Ledger seen = Ledger.EMPTY;
@@ -113,7 +118,7 @@ public final class ClusterSimulation {
     boolean start() {
         boolean joined = await("the cluster did not form", REST_PATIENCE_NS, this::isSettled);
         if (joined) {
-            client.submit();
+            client.submit(checks);
         }
         return joined;
     }
@@ -124,7 +129,7 @@ public final class ClusterSimulation {
                 await("a request of a fault's was never answered", 2 * RUN_PATIENCE_NS, faultsAreOver) && awaitEnd();
         if (ended && await("the cluster did not settle", REST_PATIENCE_NS, this::isSettled)) {
             judge(client.stopped().orElseThrow());
-            seen.runs().stream().skip(1).forEach(this::judge);
+            seen.runs().stream().skip(1).filter(run -> !run.isTwin()).forEach(this::judge);
             var _ = await("a saved result stayed short of copies", REST_PATIENCE_NS, this::isRepaired)
                     && await("a voter stayed behind", REST_PATIENCE_NS, this::areVotersCurrent);
         }

@@ -19,6 +19,8 @@ import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
+import idem.engine.replay.Replayer;
+import idem.engine.replay.Sample;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardEnvironment;
@@ -64,6 +66,7 @@ public final class RunHost implements AutoCloseable {
     private final ViewAdopter adopter;
     private final Reporter reporter;
     private final Inspector inspector;
+    private final SpotChecker spotChecker;
     private final UncommittedBytes backlog;
     private final Runners runners = new Runners();
     private final Ownership ownership = new Ownership();
@@ -74,6 +77,7 @@ public final class RunHost implements AutoCloseable {
     private @Nullable OutOfMemoryError cutShort;
 
     private volatile @Nullable Consumer<String> restart;
+    private boolean logsTurns;
 
     /** The latest epoch of which a shard here will store no checkpoint, or -1. */
     private int declinedEpoch = -1;
@@ -121,6 +125,7 @@ public final class RunHost implements AutoCloseable {
         relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
+        spotChecker = new SpotChecker(node, network, nanoClock);
         var bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
@@ -154,6 +159,16 @@ public final class RunHost implements AutoCloseable {
     /** Has {@code action} told why, instead of the run being failed, when only a new process could go on with it. */
     public void whenRestartIsNeeded(Consumer<String> action) {
         restart = action;
+    }
+
+    /** Gives it the means to check other hosts' samples. Until then it finds nothing in them. */
+    public synchronized void useReplayer(Replayer replayer) {
+        spotChecker.use(replayer);
+    }
+
+    /** Has the shards that are here now offer their turns and tasks to a sample. */
+    public void offerTo(Sample sample) {
+        runners.tellAll(shard -> shard.offerTo(sample));
     }
 
     /** Tells it of the heap that it shares. Until then it takes that to be endless. */
@@ -210,6 +225,7 @@ public final class RunHost implements AutoCloseable {
         }
         stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
         coalescer.tick();
+        spotChecker.tick();
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
         stateFetcher.tick();
@@ -287,6 +303,7 @@ public final class RunHost implements AutoCloseable {
 
     public synchronized Map<String, Long> counters() {
         Map<String, Long> counters = new HashMap<>(starter.counters());
+        counters.putAll(spotChecker.counters());
         counters.put("shards", (long) runners.size());
         counters.put("tasks_borrowed", borrower.tasksRun());
         counters.put("backlog_bytes", backlog.heldBytes());
@@ -327,6 +344,15 @@ public final class RunHost implements AutoCloseable {
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
+            case Direction.LogTurns _ -> logsTurns = true;
+            case Direction.TakeSample order -> spotChecker.begin(order).ifPresent(this::offerTo);
+            case Direction.Replay asked -> spotChecker.replay(asked, planFetch);
+            case Direction.SendHistories asked ->
+                asked.shards()
+                        .forEach(index -> runners.tell(
+                                index,
+                                shard -> network.toCoordinator(
+                                        shard.historiesSoFar(asked).toPacket())));
             case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
             case Direction.Successors named ->
                 named.successions()
@@ -361,7 +387,8 @@ public final class RunHost implements AutoCloseable {
     private void receive(int fromNode, TaskLoan loan) {
         switch (loan) {
             case TaskLoan.Out out -> {
-                var _ = world.thenAccept(surroundings -> borrower.borrow(fromNode, out, surroundings));
+                var _ = world.thenAccept(
+                        surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
             }
             case TaskLoan.Back back -> runners.tell(back.shard(), shard -> shard.takeBack(back));
         }
@@ -379,6 +406,9 @@ public final class RunHost implements AutoCloseable {
             adoptOrGiveUp(() -> {
                 network.dedicate(view.dedicated());
                 adopter.adopt(view);
+                if (logsTurns) {
+                    runners.tellAll(Shard::logTurns);
+                }
             });
         } else {
             // A new coordinator begins by telling every host what it probably knows.

@@ -58,6 +58,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
 
     private final ProgramCache programs = new ProgramCache();
+    private final ReplayProcess replays = new ReplayProcess();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -118,7 +119,8 @@ public final class Node implements AutoCloseable {
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
                 data.enter(noted);
             }
-            int threads = Math.clamp(settings.cores() / 4, 1, 8);
+            // A virtual machine may spend several ns on each byte, so a fast link needs many cores.
+            int threads = settings.cores() < 8 ? 1 : Math.min(settings.cores() / 2, 8);
             transport = Transport.listen(
                     settings.config().in(data.era()),
                     settings.address(),
@@ -154,7 +156,8 @@ public final class Node implements AutoCloseable {
                 settings.machine(),
                 settings.cores(),
                 settings.worker(),
-                settings.zone());
+                settings.zone(),
+                TwinJvm.isThisOne());
         Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
@@ -241,6 +244,7 @@ public final class Node implements AutoCloseable {
     public void close() throws IOException {
         warmUp.close();
         checks.close();
+        replays.close();
         watchdog.close();
         transport.close();
         member.close();
@@ -300,6 +304,7 @@ public final class Node implements AutoCloseable {
                     new Reply.Whereabouts(transport.era(), member.disk()),
                     new DiskContents(
                             onDisk.runs(),
+                            onDisk.queued(),
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),
@@ -411,7 +416,9 @@ public final class Node implements AutoCloseable {
         @Override
         public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
             warmUp.close();
-            return newHost(run, node, plan, network, blobs);
+            Hosted hosted = newHost(run, node, plan, network, blobs);
+            hosted.host().useReplayer(replays);
+            return hosted;
         }
 
         /** What waits for shards, or asks the file system, leaves the network's thread. */
