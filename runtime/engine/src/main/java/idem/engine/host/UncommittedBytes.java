@@ -24,7 +24,7 @@ final class UncommittedBytes {
     private static final int IMAGES_DIVISOR = 4;
 
     /** Logs may be spilled beyond this part of the limit. */
-    private static final int SPILL_DIVISOR = 8;
+    private static final int SPILL_DIVISOR = 16;
 
     /** What queues and images have lately taken fades by this part at each commit. */
     private static final int FADING_DIVISOR = 8;
@@ -151,11 +151,7 @@ final class UncommittedBytes {
     SpillDisk diskIfNeeded() {
         SpillDisk own = disk;
         long held = heldBytes();
-        if (own == null
-                || held <= limitBytes / SPILL_DIVISOR / node.count()
-                || !own.hasRoom()
-                || isReplayLarge()
-                || reservedBytes.get() > limitBytes) {
+        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !maySpillTo(own)) {
             return null;
         }
         // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from
@@ -166,11 +162,11 @@ final class UncommittedBytes {
     /** Says whether an epoch should commit soon for the sake of logs that are not in the heap. */
     boolean areLogsLong() {
         SpillDisk own = disk;
-        return own != null && (own.isHalfFull() || isReplayLarge());
+        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
     }
 
-    private boolean isReplayLarge() {
-        return replayBytes.getAsLong() > limitBytes / 2;
+    private boolean maySpillTo(SpillDisk own) {
+        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes;
     }
 
     void leave() {
@@ -211,7 +207,9 @@ final class UncommittedBytes {
     boolean isHalfFull() {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = roomBytes();
-        return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
+        SpillDisk own = disk;
+        boolean spills = own != null && own.isCached() && maySpillTo(own);
+        return heldBytes() > Math.min(limitBytes / 2, spills ? roomBytes : roomBytes - roomBytes / 4);
     }
 
     /** Says whether objects must wait for a commit. */
