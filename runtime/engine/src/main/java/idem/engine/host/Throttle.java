@@ -43,8 +43,8 @@ final class Throttle {
     /** Decides whether the objects may run in this turn, and claims room for an image if a checkpoint is due. */
     void review(Shard running) {
         SpillDisk disk = backlog.diskIfNeeded();
-        if (disk != null && !running.isCheckpointDue()) {
-            running.spill(disk);
+        if (disk != null && !running.isCheckpointDue() && running.spill(disk)) {
+            backlog.spilled();
         }
         awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.

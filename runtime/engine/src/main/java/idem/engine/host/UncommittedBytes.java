@@ -55,6 +55,10 @@ final class UncommittedBytes {
     private volatile LongSupplier replayBytes = () -> 0;
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
+
+    /** The count of commits at which the last spill no longer shows that logs can go to the disk. */
+    private volatile long spillsUntil;
+
     private int committed;
     private volatile boolean ended;
 
@@ -165,6 +169,11 @@ final class UncommittedBytes {
         return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
     }
 
+    /** Hears that a shard had something to spill. */
+    void spilled() {
+        spillsUntil = commits + 2;
+    }
+
     private boolean maySpillTo(SpillDisk own) {
         return own.hasRoom() && replayBytes.getAsLong() <= limitBytes;
     }
@@ -208,7 +217,7 @@ final class UncommittedBytes {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = roomBytes();
         SpillDisk own = disk;
-        boolean spills = own != null && own.isCached() && maySpillTo(own);
+        boolean spills = own != null && commits < spillsUntil && own.isCached() && maySpillTo(own);
         return heldBytes() > Math.min(limitBytes / 2, spills ? roomBytes : roomBytes - roomBytes / 4);
     }
 

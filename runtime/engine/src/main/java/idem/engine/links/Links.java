@@ -329,11 +329,11 @@ public final class Links {
     /**
      * Moves the full pages that have been sent to the disk, if the logs have grown by {@code leastBytes} since it last did.
      * They leave the heap in a later task of the {@code shardThread}. If the disk refuses them, they stay until a commit,
-     * as does any batch of over {@code mostBatchBytes}.
+     * as does any batch of over {@code mostBatchBytes}. It says whether there were any to move.
      */
-    public void spill(SpillDisk disk, long leastBytes, long mostBatchBytes, Executor shardThread) {
+    public boolean spill(SpillDisk disk, long leastBytes, long mostBatchBytes, Executor shardThread) {
         if (bytesSinceSpill < leastBytes) {
-            return;
+            return false;
         }
         bytesSinceSpill = 0;
         List<Log.Extent> extents = new ArrayList<>();
@@ -345,6 +345,7 @@ public final class Links {
                         weigh();
                     }));
         }
+        return !extents.isEmpty();
     }
 
     /** Deletes what was spilled. Nothing may be sent afterwards. */

@@ -361,9 +361,9 @@ public final class Shard {
                 + parts.results.backlogBytes();
     }
 
-    /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file. */
-    public void spill(SpillDisk disk) {
-        parts.links.spill(disk, tuning().leastSpillBytes(), tuning().largeBatchBytes(), parts.driver::post);
+    /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file, and says whether it did. */
+    public boolean spill(SpillDisk disk) {
+        return parts.links.spill(disk, tuning().leastSpillBytes(), tuning().largeBatchBytes(), parts.driver::post);
     }
 
     /** Says how much its senders would send it again if it were lost or moved. Any thread may read it. */
