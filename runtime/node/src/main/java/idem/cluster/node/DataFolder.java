@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
  * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
+ * spill/     see {@link SpillFolder}
  * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
  */
@@ -149,6 +151,11 @@ final class DataFolder implements AutoCloseable {
     ChunkCache openInputCache(long heapBytes) {
         return new ChunkCache(
                 root.resolve("input-cache"), new DurableFiles(blobs()), root.toFile()::getUsableSpace, heapBytes);
+    }
+
+    SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
+        return new SpillFolder(
+                root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, PageCache::hasRoom, writer, nanoClock);
     }
 
     ResultIndex openIndex() throws IOException {
