@@ -6,6 +6,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## Programs
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
+- [knowing-unchanged-input](knowing-unchanged-input.md): a keyed fingerprint of every byte spares a later submission its hashing.
 - [objects-read-input](objects-read-input.md): how a read waits, what is uploaded, and how a file is held to the same bytes.
 - [parquet](parquet.md): which libraries read and write tables, and how their bytes are kept the same.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.

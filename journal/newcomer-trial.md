@@ -56,3 +56,17 @@ An independent review, by a model that wrote none of Idem, worked from the docs 
 - The time that `idem wait` prints is that of the wait, and not of the run.
 - The plot of results marks a lost node only if they waited for it.
 - `check --loops` says "vectorized" without saying how much of the loop is. It says so of the compound sum's outer loop, whose years share a generator and draw unequal counts from it.
+
+## A second trial
+Another model, which had read only the docs, installed the tarball. Its roll-up of 5 million rows in 25 Parquet files compiled and ran at the first try, and DuckDB gave the same totals, also for all 20 variants of a sweep from Python.
+
+This time the two bugs were planted by someone else, in a jar without its source. The report gave the object, request and line of a table that was one entry short. The log showed one object with a share of 35.0 where the others had 0.35.
+
+| What tripped | Change |
+| --- | --- |
+| The report said `ArrayIndexOutOfBoundsException`, with no index or length, since programs must not see the JVM's messages. | The trace, which no program sees, has them. The messages for null pointers and casts stay out, since they name rewritten code and class loaders. |
+| No page said whether `year=2027/` in a file's name is a column. | The docs say that it is not. |
+| `verify` wanted `--program` again. | The manifest has an `entry` line. It is written only after `--program`, so other manifests are as they were. |
+| `wait` said 0.05 s for a run of 10 s. | It takes the time from the run's trace, and gives none if there is no trace. The ledger has no time for a run's end. |
+
+An object that logged 2,000,001 messages left 56,175, with marks for exactly the other 1,943,826, and a quiet object's one line stayed. A data class from `kotlinc` was told of `@JvmRecord`, and ran with it.

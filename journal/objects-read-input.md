@@ -51,7 +51,13 @@ The text is larger than the arrays were, 43 MB against 37. Of one submission's 3
 What is gained is that the catalogue starts on its first 8 MiB, that no checkpoint hashes it, and that the next run does not send it. None of those was timed apart.
 
 ## Against the aims
-[The figures](../docs/input.md#speed) are from three cores of a machine with a load of 35 to 55.
+[A later change](knowing-unchanged-input.md) spares most of the hashing. These figures are from before it, on three cores of a machine with a load of 35 to 55.
+
+| input | a later submission with its run, in seconds | DuckDB |
+| --- | --- | --- |
+| 0.6 GiB of CSV | 3.3 to 4.0 | 1.0 |
+| 6.1 GiB of CSV | 13.6 | 6.9 |
+| 1.6 GiB of Parquet | 4.2 to 4.8 | 0.6 |
 
 - **Memory** is met. 6.1 GiB, with a file of 4.4 GiB, gave DuckDB's sum and the reference's receipt through a kill, with heaps of 512 MiB in the client and the reference, and 1 GiB in three nodes.
   On eight nodes, `rollup` over 1.1 GiB gave the reference's bytes after a voter was paused and another killed during the upload, and a disk wiped, a node paused and the caches' files overwritten during the run.

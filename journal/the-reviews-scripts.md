@@ -11,3 +11,12 @@ Each of the 124 bugs of the independent review came with a script that shows it.
 | [failed-submit-runs-later](bugs/failed-submit-runs-later.md) | It could not tell, since every submission was accepted. With fewer scripts beside it, on a slightly earlier commit, it saw the right behaviour. |
 
 The entries of the second to fourth say how changed copies of their scripts fared. The review's generator of random programs ran 910 fresh schedules in six modes before the last few fixes, and none failed.
+
+## Copies that follow the renames
+Five scripts name files or classes that have moved. Their copies differ only in these words.
+
+| script | was | is |
+| --- | --- | --- |
+| `saved-on-one-disk-while-founding` | `.blob().sha256()` | `.sha256()` |
+| `replay-loses-childs-credit` | `StrandThread` | `ProgramThread` |
+| `slow-submission-is-collected`, `refused-submission-blocks-a-run`, `unreadable-index-lets-results-be-collected` | `cluster/src`, `idem-cluster-*.jar` | `runtime/storage/src`, `idem-storage-*.jar` |
