@@ -50,14 +50,14 @@ An independent review, by a model that wrote none of Idem, worked from the docs 
 | No page said how to list the input, how to see the wiring's stack, that only `submit` takes `--input-from`, or how to begin the tutorial without a clone. | The docs say so. |
 | The docs said that a manifest is not signed, and that a task stays on its machine. | They allow for signatures and lending. |
 
-**Left as it is.**
+**Left as it is,** until [a later trial](#a-blind-trial) mended the first three.
 - An exception in the wiring shows one line of source, and its stack only with `IDEM_DEBUG=1`.
 - A manifest does not name the program's class.
 - The time that `idem wait` prints is that of the wait, and not of the run.
 - The plot of results marks a lost node only if they waited for it.
 - `check --loops` says "vectorized" without saying how much of the loop is. It says so of the compound sum's outer loop, whose years share a generator and draw unequal counts from it.
 
-## A second trial
+## A blind trial
 Another model, which had read only the docs, installed the tarball. Its roll-up of 5 million rows in 25 Parquet files compiled and ran at the first try, and DuckDB gave the same totals, also for all 20 variants of a sweep from Python.
 
 This time the two bugs were planted by someone else, in a jar without its source. The report gave the object, request and line of a table that was one entry short. The log showed one object with a share of 35.0 where the others had 0.35.
