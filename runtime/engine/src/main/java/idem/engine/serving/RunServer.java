@@ -10,13 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves flat requests in the loop that was generated for their method, until one needs more than a plain call. */
 final class RunServer extends OpenRun {
-    /** Rows of up to so many words are still in a core's own cache when they have been sorted. */
-    private static final int MOST_CACHED_WORDS = 64 << 10;
-
-    /** Keeps the JIT from leaving the reads of {@link #prefetchRows} out. */
-    @SuppressWarnings("unused")
-    private int prefetched;
-
     private ActiveObject object;
     private ContinuationContext strand = ContinuationContext.current();
 
@@ -37,9 +30,6 @@ final class RunServer extends OpenRun {
         strand = running;
         receiver.interrupted = false;
         open(inbox, mostRequests);
-        if (inbox.isSorted() && array().length > MOST_CACHED_WORDS) {
-            prefetchRows();
-        }
         long before = receiver.served;
         Throwable failure = null;
         try {
@@ -67,15 +57,5 @@ final class RunServer extends OpenRun {
     @Override
     public boolean goesOnTo(int at) {
         return hasRequestAt(at) && !object.interrupted && !strand.suspending();
-    }
-
-    /** Sorted requests lie scattered. The processor overlaps the cache misses of this loop, as it can't those of the program's. */
-    private void prefetchRows() {
-        int[] words = array();
-        int sum = 0;
-        for (int at = first(); hasRequestAt(at); at += step()) {
-            sum += words[rowAt(at)];
-        }
-        prefetched = sum;
     }
 }
