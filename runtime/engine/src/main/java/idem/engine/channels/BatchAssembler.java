@@ -47,6 +47,9 @@ public final class BatchAssembler {
     /** A segment of this length has earned its header, and need not wait for more words. */
     private static final int LONG_SEGMENT_WORDS = 96;
 
+    /** So many outboxes, with their blocks, stay in the nearest cache. */
+    private static final int MANY_OUTBOXES = 64;
+
     private static final WordBuffer NO_NOTES = new WordBuffer();
 
     private final int shard;
@@ -63,6 +66,9 @@ public final class BatchAssembler {
 
     /** How many words turns have written since any were last passed on. */
     private long freshWords;
+
+    /** How many outboxes have joined bundles since then. */
+    private int waitingOutboxes;
 
     private static final class Bundle {
         final int receiver;
@@ -138,6 +144,7 @@ public final class BatchAssembler {
     /** As {@link #flush}, but by shortcuts where there are any. Says whether it made a batch. */
     public boolean pass(FusedShards others) {
         freshWords = 0;
+        waitingOutboxes = 0;
         boolean batched = false;
         for (int i = 0; i < fresh.size(); i++) {
             Bundle bundle = fresh.get(i);
@@ -158,6 +165,7 @@ public final class BatchAssembler {
             return;
         }
         freshWords = 0;
+        waitingOutboxes = 0;
         for (Bundle bundle : pending) {
             byReceiver[bundle.receiver] = null;
             if (bundle.isFresh || !bundle.shortcuts.isEmpty()) {
@@ -170,19 +178,24 @@ public final class BatchAssembler {
 
     /**
      * Takes an outbox that a turn has written to. A long segment goes to the log at once, while it is in the cache, and the next
-     * turn gets the same block to write in. But not while all that has been written might still take shortcuts.
+     * turn gets the same block to write in. But not while all that has been written might still take shortcuts. Once many
+     * outboxes are waiting, so does each other one's first segment of the batch, which is most often its only one.
      */
     void add(Outbox outbox) {
         long words = outbox.written() - outbox.position;
         freshWords += outbox.shortcut == null ? words : 0;
-        if (words >= LONG_SEGMENT_WORDS && freshWords > Shortcut.MOST_WORDS) {
-            logNow(outbox);
-            return;
-        }
         Bundle bundle = bundleOf(outbox);
-        if (!outbox.isInBundle) {
-            outbox.isInBundle = true;
-            bundle.segments.add(outbox);
+        if (words >= LONG_SEGMENT_WORDS && freshWords > Shortcut.MOST_WORDS) {
+            log(bundle, outbox);
+        } else if (!outbox.isInBundle) {
+            boolean isInBatch = bundle.batch != null && outbox.lastBatch == bundle.batchNumber;
+            if (waitingOutboxes >= MANY_OUTBOXES && !isInBatch) {
+                log(bundle, outbox);
+            } else {
+                waitingOutboxes++;
+                outbox.isInBundle = true;
+                bundle.segments.add(outbox);
+            }
         }
     }
 
@@ -311,11 +324,13 @@ public final class BatchAssembler {
         if (outbox.shortcut != null) {
             Shortcut.close(outbox);
         }
+        if (outbox.hasLoneMark()) {
+            batchWithRoom(bundle).addLoneMark(outbox);
+            outbox.lastBatch = bundle.batchNumber;
+            return;
+        }
         for (long block = outbox.detach(), next; block != 0; block = next) {
-            if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
-                links.send(bundle.receiver, end(bundle));
-            }
-            batchOf(bundle).add(outbox, block);
+            batchWithRoom(bundle).add(outbox, block);
             outbox.lastBatch = bundle.batchNumber;
             next = outbox.blocks.next(block);
             outbox.blocks.free(block);
@@ -328,6 +343,13 @@ public final class BatchAssembler {
         bundle.batch = null;
         bundle.notes = null;
         return unsettled;
+    }
+
+    private BatchWriter batchWithRoom(Bundle bundle) {
+        if (batchOf(bundle).sizeBytes() > BATCH_BYTES) {
+            links.send(bundle.receiver, end(bundle));
+        }
+        return batchOf(bundle);
     }
 
     private BatchWriter batchOf(Bundle bundle) {

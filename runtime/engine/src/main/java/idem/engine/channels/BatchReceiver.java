@@ -1,5 +1,7 @@
 package idem.engine.channels;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import idem.engine.futures.Cell;
 import idem.engine.futures.ObservedValues;
 import idem.engine.futures.Pin;
@@ -25,6 +27,10 @@ public final class BatchReceiver {
     private final Links links;
     private final Tracer tracer;
     private final List<Cell> mentioned = new ArrayList<>();
+
+    /** By sending shard. */
+    private @Nullable ArrivalOrder[] orders = {};
+
     private long segments;
 
     public BatchReceiver(
@@ -59,11 +65,19 @@ public final class BatchReceiver {
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
         in.seek(segmentsStart);
+        ArrivalOrder order = orderFrom(fromShard);
         long leastSlackNs = Long.MAX_VALUE;
         while (in.position() < segmentsEnd) {
-            Inbox inbox = channelTable.receiving(in.signed(), in.signed(), in.unsigned() != 0);
+            long sender = in.signed();
+            long receiver = in.signed();
+            long kind = in.unsigned();
+            Inbox inbox = order.receiving(sender, receiver, kind == BatchWriter.REPLIES);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            segment(inbox, in, batch, cells);
+            if (kind != BatchWriter.LONE_MARK) {
+                segment(inbox, in, batch, cells);
+            } else if (inbox.takeMark(in.unsigned(), in.getLong(), in.signed())) {
+                segments++;
+            }
         }
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);
@@ -82,6 +96,18 @@ public final class BatchReceiver {
         inbox.takeCopy(words, from, to, positions);
         segments++;
         return true;
+    }
+
+    private ArrivalOrder orderFrom(int shard) {
+        if (shard >= orders.length) {
+            orders = Arrays.copyOf(orders, shard + 1 + shard / 2);
+        }
+        ArrivalOrder order = orders[shard];
+        if (order == null) {
+            order = new ArrivalOrder(channelTable);
+            orders[shard] = order;
+        }
+        return order;
     }
 
     private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {

@@ -15,14 +15,19 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * where the segments end:4 | segment* | chain | padding to a word | futures, as CellWriter writes them | note*
  *
- * segment = sender, receiver, whether replies, start, positions, hash at start:8, hash at end:8,
+ * segment = sender, receiver, REQUESTS or REPLIES, start, positions, hash at start:8, hash at end:8,
  *           count, indexes of its futures, count of words, length:4, the words as EntryCodec packs them
+ *         | sender, receiver, LONE_MARK, start, hash at start:8, key
  * </pre>
  *
  * A segment's numbers take as few bytes as they can, unless a size is given. {@link BatchAssembler} has the notes. The
  * chain is for the trace alone: a count, and that many bytes. A batch with neither futures nor notes ends after the padding.
  */
 final class BatchWriter {
+    static final int REQUESTS = 0;
+    static final int REPLIES = 1;
+    static final int LONE_MARK = 2;
+
     private final ByteWriter out;
     private final boolean packed;
     private @Nullable CellWriter cells;
@@ -52,7 +57,7 @@ final class BatchWriter {
         int positions = Entry.positionsBetween(words, from, to);
         out.putSigned(outbox.sender);
         out.putSigned(outbox.receiver());
-        out.putUnsigned(outbox.replies ? 1 : 0);
+        out.putUnsigned(outbox.replies ? REPLIES : REQUESTS);
         out.putUnsigned(outbox.position);
         out.putUnsigned(positions);
         out.putLong(outbox.hash);
@@ -73,6 +78,19 @@ final class BatchWriter {
             EntryCodec.copy(words, from, to, out);
         }
         out.setInt(lengthAt, out.size() - lengthAt - Integer.BYTES);
+    }
+
+    /** Adds an outbox's lone mark, and moves the outbox past it. */
+    void addLoneMark(Outbox outbox) {
+        long start = outbox.position;
+        long key = outbox.takeLoneMark();
+        out.putSigned(outbox.sender);
+        out.putSigned(outbox.receiver());
+        out.putUnsigned(LONE_MARK);
+        out.putUnsigned(start);
+        out.putLong(outbox.hash);
+        out.putSigned(key);
+        outbox.hash += StreamHash.ofMark(key, start);
     }
 
     /** Writes the rest, and returns the futures that the batch mentions without their values. */

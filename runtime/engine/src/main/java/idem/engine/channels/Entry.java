@@ -30,6 +30,8 @@ public final class Entry {
 
     static final int LONG = 0x7FFF;
     static final int NAME_WORDS = 4;
+    static final int MARK_WORDS = 3;
+    static final int MARK_HEADER = header(MARK, MARK_WORDS - 1);
 
     private static final int RUN = 1 << 31;
     private static final int CARRIES_FUTURE = 1 << 30;
@@ -63,6 +65,11 @@ public final class Entry {
     /** Returns the header of an entry that is not a run. */
     static int header(int code, int length) {
         return length << 16 | code;
+    }
+
+    static void setMark(int[] words, int at, long key) {
+        words[at] = MARK_HEADER;
+        Words.setLong(words, at + 1, key);
     }
 
     static int runHeader(int method, int stride, boolean carriesFuture) {

@@ -37,6 +37,7 @@ public final class Inbox extends BlockQueue {
 
     final InboxGroup group;
     int placeInGroup;
+    int placeInArrivals = ArrivalOrder.UNLISTED;
 
     /** The position up to which words have come, and, if from another shard, their hash. */
     long received;
@@ -184,6 +185,11 @@ public final class Inbox extends BlockQueue {
         return rows;
     }
 
+    /** Reads a field from each of its cache lines. */
+    long touch() {
+        return head + consumed + (rows == BlockPool.NONE ? 0 : 1);
+    }
+
     Channel channel() {
         return new Channel(sender, receiver, replies);
     }
@@ -265,16 +271,10 @@ public final class Inbox extends BlockQueue {
             List<Cell> mentioned) {
         int length = (int) in.unsigned();
         int packedBytes = in.getInt();
-        long overlap = received - start;
-        if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
-            table.creditReplay(this);
-        }
+        long overlap = overlapWith(start, positions);
         if (overlap > positions) {
             in.seek(in.position() + packedBytes);
             return false;
-        }
-        if (overlap < 0) {
-            throw new DivergenceException(channel(), "some of its messages are missing");
         }
         if (overlap > 0) {
             takeAfterRepeats(start, startHash, length, in);
@@ -287,7 +287,38 @@ public final class Inbox extends BlockQueue {
             mention(mentioned);
         }
         arrived(positions - overlap);
+        if (consumed == start + overlap) {
+            takeLeadingMarks();
+        }
         return overlap < positions;
+    }
+
+    /** As {@link #take}, for a mark that has come alone. */
+    boolean takeMark(long start, long startHash, long key) {
+        long overlap = overlapWith(start, Entry.MARK_WORDS);
+        long endHash = startHash + StreamHash.ofMark(key, start);
+        if (overlap == 0) {
+            requireHash(startHash);
+            hash = endHash;
+            takeMark(key);
+        } else if (overlap <= Entry.MARK_WORDS) {
+            requireHash(endHash);
+            arrived(0);
+        }
+        return overlap == 0;
+    }
+
+    /** Takes a new mark, which needs to queue only behind other entries. */
+    void takeMark(long key) {
+        if (isEmpty() && !discarding) {
+            lastKey = key;
+            arrived(Entry.MARK_WORDS);
+            consume(Entry.MARK_WORDS);
+        } else {
+            int first = extend(Entry.MARK_WORDS);
+            Entry.setMark(blocks.array(tail), first, key);
+            arrived(Entry.MARK_WORDS);
+        }
     }
 
     /** Compares what the sender has sent, up to the end of what has come. */
@@ -322,6 +353,26 @@ public final class Inbox extends BlockQueue {
     void requireNoneLost() {
         if (isEmpty() && consumed != received) {
             throw new InternalError((received - consumed) + " words of " + channel() + " came, and were never served");
+        }
+    }
+
+    /** Returns how far past the start of so many positions the words that have come already reach, and sees to a replay's credit. */
+    private long overlapWith(long start, int positions) {
+        long overlap = received - start;
+        if (overlap < 0) {
+            throw new DivergenceException(channel(), "some of its messages are missing");
+        }
+        if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
+            table.creditReplay(this);
+        }
+        return overlap;
+    }
+
+    /** A merge may not look at this sender for long, and its marks would meanwhile be in every checkpoint. */
+    private void takeLeadingMarks() {
+        while (at < end && array()[at] == Entry.MARK_HEADER) {
+            lastKey = Words.getLong(array(), at + 1);
+            removeEntry(at + Entry.MARK_WORDS);
         }
     }
 

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending end of a channel. Sending changes only its numbers, and so gives the garbage collector no work. */
 public final class Outbox extends BlockChain implements Outlet {
-    private static final int MARK_WORDS = 3;
-
     final Channel channel;
 
     /** Every segment needs these, and the channel would be one more cache line to fetch. */
@@ -51,6 +49,9 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private long lastKey = Long.MIN_VALUE;
     private boolean closed;
+
+    /** Whether all that has not left is one mark, of {@link #lastKey}. That takes no block, unless more follows. */
+    private boolean hasLoneMark;
 
     /** The number of the last batch that carried a segment. */
     long lastBatch = -1;
@@ -176,12 +177,12 @@ public final class Outbox extends BlockChain implements Outlet {
         if (keyed) {
             prepareToSend();
             admit(key);
-            reserve(MARK_WORDS);
-            int[] words = blocks.array(tail);
-            int at = Blocks.first(tail) + used;
-            words[at] = Entry.header(Entry.MARK, MARK_WORDS - 1);
-            Words.setLong(words, at + 1, key);
-            addEntry(MARK_WORDS);
+            hasLoneMark = true;
+            if (written > position || diverted) {
+                putLoneMarkInBlock();
+            }
+            written += Entry.MARK_WORDS;
+            checkCredit();
         }
     }
 
@@ -275,6 +276,29 @@ public final class Outbox extends BlockChain implements Outlet {
         }
     }
 
+    boolean hasLoneMark() {
+        return hasLoneMark;
+    }
+
+    /** Gives up its lone mark, moves {@link #position} past that, and returns its key. */
+    long takeLoneMark() {
+        hasLoneMark = false;
+        overrunTold = 0;
+        position += Entry.MARK_WORDS;
+        return lastKey;
+    }
+
+    /** Does nothing if there is none. */
+    void putLoneMarkInBlock() {
+        if (hasLoneMark) {
+            hasLoneMark = false;
+            reserve(Entry.MARK_WORDS);
+            Entry.setMark(blocks.array(tail), Blocks.first(tail) + used, lastKey);
+            lastRun = NO_RUN;
+            used += Entry.MARK_WORDS;
+        }
+    }
+
     /** Gives up its chain of blocks, and returns the first. The caller moves {@link #position} past them. */
     long detach() {
         if (diverted) {
@@ -323,6 +347,7 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Takes over a block of entries that were spooled. */
     void unspool(long block) {
         closeCursor();
+        putLoneMarkInBlock();
         sends.joinTurn(this);
         var _ = closeTail();
         tail = block;
@@ -362,6 +387,7 @@ public final class Outbox extends BlockChain implements Outlet {
             throw Misuse.notAValue();
         }
         closeCursor();
+        putLoneMarkInBlock();
         if (overrunTold > 0) {
             long newWords = written - overrunTold;
             overrunTold = written;

@@ -318,16 +318,23 @@ public final class SendTable extends CursorPages implements Senders {
     }
 
     private void deliver(Outbox outbox) {
-        long last = outbox.closeTail();
-        long first = outbox.detach();
-        if (first == 0) {
+        if (outbox.hasLoneMark()) {
+            inboxOf(outbox).takeMark(outbox.takeLoneMark());
             return;
         }
+        long last = outbox.closeTail();
+        long first = outbox.detach();
+        if (first != 0) {
+            long positions = outbox.written() - outbox.position;
+            outbox.position += positions;
+            inboxOf(outbox).takeBlocks(first, last, positions);
+        }
+    }
+
+    private Inbox inboxOf(Outbox outbox) {
         if (outbox.localInbox == null) {
             outbox.localInbox = deliveries.receiving(outbox.channel);
         }
-        long positions = outbox.written() - outbox.position;
-        outbox.position += positions;
-        outbox.localInbox.takeBlocks(first, last, positions);
+        return outbox.localInbox;
     }
 }

@@ -29,6 +29,7 @@ final class Shortcut {
         if (outbox.written() == position) {
             return true;
         }
+        outbox.putLoneMarkInBlock();
         if (outbox.hasFullBlocks() || outbox.used > MOST_WORDS || outbox.blocks.mentionCount(outbox.tail) > 0) {
             return false;
         }

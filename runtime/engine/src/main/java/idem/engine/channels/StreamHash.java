@@ -41,6 +41,17 @@ final class StreamHash {
         return sum;
     }
 
+    /** As {@link #of}, for the entry of one mark. */
+    static long ofMark(long key, long position) {
+        return ofWord(Entry.MARK_HEADER, position)
+                + ofWord((int) key, position + 1)
+                + ofWord((int) (key >>> Integer.SIZE), position + 2);
+    }
+
+    private static long ofWord(int word, long position) {
+        return word * WEIGHTS[(int) (position % BLOCK_WORDS)] * weight(~(position / BLOCK_WORDS));
+    }
+
     private static long saltOf(int[] words, int run) {
         long future = Entry.carriesFuture(words[run]) ? Words.getLong(words, run + 2) : 0;
         return ObjectIds.mix(ObjectIds.mix(future) + words[run]);
