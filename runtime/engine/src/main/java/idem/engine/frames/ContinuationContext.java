@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContinuationContext {
     private static final int DEFAULT_QUANTUM = 256;
+    private static final int MOST_SPACED_QUANTUM = 4096;
     private static final int REFUSAL_BACKOFF = 16;
 
     /** It is linked in advance, since {@link #endSlice} must not allocate. */
@@ -29,6 +30,7 @@ public final class ContinuationContext {
 
     private boolean suspending;
     private int fuel = DEFAULT_QUANTUM;
+    private int leastQuantum = DEFAULT_QUANTUM;
     private int quantum = DEFAULT_QUANTUM;
     private int pins;
 
@@ -82,8 +84,17 @@ public final class ContinuationContext {
 
     /** Sets how many polls pass between two yield tests. */
     public void setQuantum(int polls) {
+        leastQuantum = polls;
         quantum = polls;
         fuel = polls;
+    }
+
+    /** Lets more polls pass between yield tests while those come {@code tooSoon}, as they do in a tight loop. */
+    public void spacePolls(boolean tooSoon) {
+        // A smaller quantum than the default is a test's, which wants to be asked that often.
+        boolean mayGrow = quantum >= DEFAULT_QUANTUM && quantum < MOST_SPACED_QUANTUM;
+        quantum = !tooSoon ? leastQuantum : mayGrow ? 2 * quantum : quantum;
+        fuel = quantum;
     }
 
     /** Sets what decides whether running code is pre-empted. It may throw an error to abort that code. */

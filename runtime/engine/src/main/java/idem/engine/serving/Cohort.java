@@ -11,7 +11,7 @@ final class Cohort {
     static final Cohort NONE = new Cohort(0);
 
     /** A look costs a few hundredths of this. */
-    private static final long LOOK_INTERVAL_NS = 8_000;
+    static final long LOOK_INTERVAL_NS = 8_000;
 
     final long[] served;
     private final int[] requestsPerLook;

@@ -155,7 +155,9 @@ public final class Server {
     }
 
     private boolean shouldYield() {
+        long lookedNs = population.tracer().lookedNs();
         outOfTime |= sliceOver.getAsBoolean();
+        strand.spacePolls(population.tracer().lookedNs() - lookedNs < Cohort.LOOK_INTERVAL_NS);
         return outOfTime || services.running().heldBy != null;
     }
 
