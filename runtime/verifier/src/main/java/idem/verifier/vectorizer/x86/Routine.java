@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * A native function that is being written, with any number of vectors. Its first argument points into a {@code long[]}, in
@@ -117,9 +118,13 @@ final class Routine {
     /** @param words one for each lane, or one for all */
     Vector constant(List<Long> words) {
         return constants.computeIfAbsent(words, _ -> {
-            words.reversed().forEach(pool::push);
+            // No instruction of AVX2 can broadcast its own operand.
+            boolean isBroadcast = words.size() == 1 && width == Width.AVX512;
+            for (int lane = isBroadcast ? 0 : width.lanes() - 1; lane >= 0; lane--) {
+                pool.push(words.get(lane % words.size()));
+            }
             var home = new Memory(CODE, -pool.size() * Long.BYTES);
-            var constant = new Vector(words.size() == 1 ? home.broadcast() : home);
+            var constant = new Vector(isBroadcast ? home.broadcast() : home);
             constant.literal = words.size() == 1 ? words.getFirst() : null;
             return constant;
         });
@@ -132,15 +137,33 @@ final class Routine {
         return result;
     }
 
+    /** The same, for one that may take longer than a move. */
+    Vector compute(Opcode opcode, Form form, List<Vector> inputs, Consumer<Assigned> encoder) {
+        Vector result = compute(form, inputs, encoder);
+        result.latency = opcode.latency();
+        return result;
+    }
+
+    /** Adds straight code that only computes the results which it returns, and has the {@link ListScheduler} order it. */
+    void schedule(Supplier<List<Vector>> straightCode) {
+        int start = instructions.size();
+        List<Vector> results = straightCode.get();
+        List<Instruction> added = instructions.subList(start, instructions.size());
+        // The other third of the registers is for what the code only reads.
+        List<Instruction> ordered = ListScheduler.schedule(added, results, scratch() * 2 / 3);
+        added.clear();
+        instructions.addAll(ordered);
+    }
+
     Vector unary(Opcode opcode, Vector input, int... immediate) {
-        return compute(Form.LAST_ANYWHERE, List.of(input), at -> {
+        return compute(opcode, Form.LAST_ANYWHERE, List.of(input), at -> {
             assembler.vector(opcode, at.result(), 0, at.last());
             assembler.bytes(immediate);
         });
     }
 
     Vector binary(Opcode opcode, Vector left, Vector right, int... immediate) {
-        return compute(Form.LAST_ANYWHERE, List.of(left, right), at -> {
+        return compute(opcode, Form.LAST_ANYWHERE, List.of(left, right), at -> {
             assembler.vector(opcode, at.result(), at.register(0), at.last());
             assembler.bytes(immediate);
         });
