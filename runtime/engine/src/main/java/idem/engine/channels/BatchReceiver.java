@@ -1,7 +1,5 @@
 package idem.engine.channels;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import idem.engine.futures.Cell;
 import idem.engine.futures.ObservedValues;
 import idem.engine.futures.Pin;
@@ -15,7 +13,9 @@ import idem.engine.wire.ByteSource;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.WordCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the batches that other shards' {@link BatchAssembler} made. */
 public final class BatchReceiver {
