@@ -31,6 +31,7 @@ public final class SharedParts {
 
     private final Map<Source, Part> bySource = new ConcurrentHashMap<>();
     private final Map<Object, Part> byValue = new ConcurrentHashMap<>();
+    private final ValueHashes hashes = new ValueHashes();
     private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
     /** A future's name, and a place in the words of its value. */
@@ -101,6 +102,10 @@ public final class SharedParts {
         public int hashCode() {
             return System.identityHashCode(value);
         }
+    }
+
+    public ValueHashes hashes() {
+        return hashes;
     }
 
     /** Reads a future's value that nobody will change, and shares its parts with all others who so read it. */

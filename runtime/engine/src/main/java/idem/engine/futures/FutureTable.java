@@ -45,7 +45,7 @@ public final class FutureTable {
 
     private final RecentCells recent = new RecentCells();
     private final BorrowedParts borrowed = new BorrowedParts(this);
-    private final ObservedValues observedValues = new ObservedValues();
+    private final ObservedValues observedValues;
 
     /** Hears of changes that other shards may care about. */
     public interface Listener {
@@ -78,6 +78,7 @@ public final class FutureTable {
             Consumer<Cell> suspension) {
         this.values = values;
         this.sharedParts = sharedParts;
+        observedValues = new ObservedValues(sharedParts.hashes());
         this.isHome = isHome;
         this.listener = listener;
         this.suspension = suspension;

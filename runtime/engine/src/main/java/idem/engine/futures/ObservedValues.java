@@ -1,6 +1,6 @@
 package idem.engine.futures;
 
-import idem.engine.calls.Fold;
+import idem.engine.calls.ValueHashes;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.WordBuffer;
@@ -34,6 +34,8 @@ public final class ObservedValues {
     /** What is of no future that is known to be coming, after so many commits, is of one that is forgotten. */
     private static final int COMMITS_AWAITED = 32;
 
+    private final ValueHashes hashes;
+
     /** What this shard has seen, oldest first. The three counts below are of all that it ever has. */
     private final ArrayDeque<Sighting> own = new ArrayDeque<>(0);
 
@@ -64,7 +66,9 @@ public final class ObservedValues {
 
     private record Awaited(long hash, int commitsLeft) {}
 
-    ObservedValues() {}
+    ObservedValues(ValueHashes hashes) {
+        this.hashes = hashes;
+    }
 
     /** Tells those {@code homes} what has been seen of their futures. */
     public void tell(BitSet homes, LongToIntFunction shardOf, BiConsumer<Integer, Sighting> toHome) {
@@ -112,7 +116,7 @@ public final class ObservedValues {
 
     /** Notes the value of another shard's future. */
     void see(FutureName name, int[] words) {
-        own.addLast(new Sighting(name, hash(words)));
+        own.addLast(new Sighting(name, hashes.of(words)));
     }
 
     /** Takes what another shard has seen of one of this shard's futures. Then {@link #compare} it, if it is settled. */
@@ -155,7 +159,7 @@ public final class ObservedValues {
         int[] words = cell == null || heard.isEmpty() ? null : cell.end().words;
         if (cell != null && words != null) {
             Awaited awaited = heard.remove(cell.name());
-            if (awaited != null && awaited.hash != hash(words)) {
+            if (awaited != null && awaited.hash != hashes.of(words)) {
                 throw cell.divergence();
             }
         }
@@ -204,9 +208,5 @@ public final class ObservedValues {
         for (; dropped < number; dropped++) {
             own.removeFirst();
         }
-    }
-
-    private static long hash(int[] words) {
-        return Fold.words(words.length, words, 0, words.length);
     }
 }
