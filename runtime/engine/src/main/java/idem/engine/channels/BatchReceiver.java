@@ -12,10 +12,6 @@ import idem.engine.trace.Tracer;
 import idem.engine.wire.ByteSource;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.WordCursor;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Applies the batches that other shards' {@link BatchAssembler} made. */
 public final class BatchReceiver {
@@ -26,12 +22,7 @@ public final class BatchReceiver {
     private final Subscriptions subscriptions;
     private final Links links;
     private final Tracer tracer;
-    private final List<Cell> mentioned = new ArrayList<>();
-
-    /** By sending shard. */
-    private @Nullable ArrivalOrder[] orders = {};
-
-    private long segments;
+    private final SegmentReader reader;
 
     public BatchReceiver(
             ChannelTable channelTable,
@@ -44,11 +35,12 @@ public final class BatchReceiver {
         this.subscriptions = subscriptions;
         this.links = links;
         this.tracer = tracer;
+        reader = new SegmentReader(channelTable);
     }
 
     /** Counts the segments that held anything new. */
     public long segments() {
-        return segments;
+        return reader.segments;
     }
 
     /** Takes a batch as {@link BatchWriter} lays it out. Queues take their own share of whatever they will read later. */
@@ -64,21 +56,7 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
-        in.seek(segmentsStart);
-        ArrivalOrder order = orderFrom(fromShard);
-        long leastSlackNs = Long.MAX_VALUE;
-        while (in.position() < segmentsEnd) {
-            long sender = in.signed();
-            long receiver = in.signed();
-            long kind = in.unsigned();
-            Inbox inbox = order.receiving(sender, receiver, kind == BatchWriter.REPLIES);
-            leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            if (kind != BatchWriter.LONE_MARK) {
-                segment(inbox, in, batch, cells);
-            } else if (inbox.takeMark(in.unsigned(), in.getLong(), in.signed())) {
-                segments++;
-            }
-        }
+        long leastSlackNs = reader.read(in.seek(segmentsStart), segmentsEnd, batch, cells, nowNs);
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);
         }
@@ -94,20 +72,8 @@ public final class BatchReceiver {
         }
         inbox.hash = endHash;
         inbox.takeCopy(words, from, to, positions);
-        segments++;
+        reader.segments++;
         return true;
-    }
-
-    private ArrivalOrder orderFrom(int shard) {
-        if (shard >= orders.length) {
-            orders = Arrays.copyOf(orders, shard + 1 + shard / 2);
-        }
-        ArrivalOrder order = orders[shard];
-        if (order == null) {
-            order = new ArrivalOrder(channelTable);
-            orders[shard] = order;
-        }
-        return order;
     }
 
     private Cell[] applyFuturesAndNotes(int fromShard, WordCursor in) {
@@ -127,20 +93,6 @@ public final class BatchReceiver {
             }
         }
         return cells;
-    }
-
-    private void segment(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
-        long start = in.unsigned();
-        int positions = (int) in.unsigned();
-        long startHash = in.getLong();
-        long endHash = in.getLong();
-        for (long left = in.unsigned(); left > 0; left--) {
-            mentioned.add(cells[in.below(cells.length)]);
-        }
-        if (inbox.take(start, startHash, endHash, positions, in, batch, mentioned)) {
-            segments++;
-        }
-        mentioned.clear();
     }
 
     private void pin(int fromShard, WordCursor in) {

@@ -66,7 +66,15 @@ final class ReceivingShard {
     ReceivingShard(long queueBytes) {
         this.queueBytes = queueBytes;
         var futures = new FutureTable(VALUES, new SharedParts(), _ -> true, deaf(FutureTable.Listener.class), _ -> {});
-        table = new ChannelTable(0, _ -> 0, futures, blocks, null, queueBytes, () -> 0);
+        table = new ChannelTable(
+                0,
+                _ -> 0,
+                futures,
+                blocks,
+                null,
+                queueBytes,
+                Runtime.getRuntime().availableProcessors(),
+                () -> 0);
         table.tell(deaf(ChannelTable.Receivers.class), deaf(Senders.class));
     }
 
@@ -75,9 +83,13 @@ final class ReceivingShard {
     }
 
     Merge merge(int senders) {
+        return merge(RECEIVER, senders);
+    }
+
+    Merge merge(long receiver, int senders) {
         Inbox[] inboxes = new Inbox[senders];
-        Arrays.setAll(inboxes, this::inbox);
-        return new Merge(table, RECEIVER, inboxes, new KeysOnly());
+        Arrays.setAll(inboxes, sender -> table.inbox(Channel.requests(sender, receiver)));
+        return new Merge(table, receiver, inboxes, new KeysOnly());
     }
 
     /** Hands some items over in a block, as a sender in the same shard does. */
