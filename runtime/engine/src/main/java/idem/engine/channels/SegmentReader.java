@@ -31,9 +31,16 @@ final class SegmentReader {
             if (count % SEGMENTS_PREFETCHED == 0 && table.inboxes.size() >= LEAST_COLD_INBOXES) {
                 prefetchInboxes(in, end);
             }
-            Inbox inbox = table.receiving(in.signed(), in.signed(), in.unsigned() != 0);
+            long sender = in.signed();
+            long receiver = in.signed();
+            long kind = in.unsigned();
+            Inbox inbox = table.receiving(sender, receiver, kind == BatchWriter.REPLIES);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            readInto(inbox, in, batch, cells);
+            if (kind != BatchWriter.LONE_MARK) {
+                readInto(inbox, in, batch, cells);
+            } else if (inbox.takeMark(in.unsigned(), in.getLong(), in.signed())) {
+                segments++;
+            }
         }
         return leastSlackNs;
     }
@@ -57,8 +64,15 @@ final class SegmentReader {
         int start = in.position();
         int count = 0;
         for (; count < SEGMENTS_PREFETCHED && in.position() < end; count++) {
-            channelHashes[count] = Channel.hashOf(in.signed(), in.signed(), in.unsigned() != 0);
-            skip(in);
+            long sender = in.signed();
+            long receiver = in.signed();
+            long kind = in.unsigned();
+            channelHashes[count] = Channel.hashOf(sender, receiver, kind == BatchWriter.REPLIES);
+            if (kind == BatchWriter.LONE_MARK) {
+                skipLoneMark(in);
+            } else {
+                skip(in);
+            }
         }
         in.seek(start);
         table.inboxes.prefetch(channelHashes, count);
@@ -71,6 +85,12 @@ final class SegmentReader {
         skipNumbers(in, in.unsigned() + 1);
         int packedBytes = in.getInt();
         in.seek(in.position() + packedBytes);
+    }
+
+    private static void skipLoneMark(ByteSource in) {
+        skipNumbers(in, 1);
+        in.seek(in.position() + Long.BYTES);
+        skipNumbers(in, 1);
     }
 
     private static void skipNumbers(ByteSource in, long count) {

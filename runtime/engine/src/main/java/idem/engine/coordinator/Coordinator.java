@@ -201,7 +201,6 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
-            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
             case Report.Replayed replayed -> {
                 if (spotChecks != null) {
                     spotChecks.hear(node, replayed, known.epoch().owners());
@@ -212,6 +211,7 @@ public final class Coordinator {
                     survey.hear(soFar);
                 }
             }
+            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
