@@ -151,7 +151,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         if (wantsTick && ++ticks % TICKS_BETWEEN_TIMERS == 0) {
             wantsTick = false;
             send(Shard::tick);
-        } else if (throttle.awaitsRoomForImage()) {
+        } else if (throttle.delaysCheckpoint()) {
             send(_ -> {});
         }
     }
@@ -372,7 +372,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         throttle.account(running);
         status.noteMailTaken(running);
         throttle.review(running);
-        if (!throttle.awaitsRoomForImage()) {
+        if (!throttle.delaysCheckpoint()) {
             running.checkpointIfDue();
             throttle.account(running);
         }

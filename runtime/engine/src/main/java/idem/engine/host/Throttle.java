@@ -14,7 +14,7 @@ final class Throttle {
     private long backlogBytes;
     private boolean awaitsOwnWork;
     private volatile boolean paused;
-    private volatile boolean awaitsRoomForImage;
+    private volatile boolean delaysCheckpoint;
 
     Throttle(UncommittedBytes backlog, ShardRunner.Overseer overseer) {
         this.backlog = backlog;
@@ -26,9 +26,9 @@ final class Throttle {
         return paused;
     }
 
-    /** Says whether a checkpoint is due, and must wait until the node has room for its image. */
-    boolean awaitsRoomForImage() {
-        return awaitsRoomForImage;
+    /** Says whether a checkpoint is due, and waits for shorter queues, or until the node has room for its image. */
+    boolean delaysCheckpoint() {
+        return delaysCheckpoint;
     }
 
     void account(Shard running) {
@@ -46,7 +46,9 @@ final class Throttle {
         if (disk != null && !running.isCheckpointDue() && running.spill(disk)) {
             backlog.spilled();
         }
-        awaitsRoomForImage = running.isCheckpointDue() && !share.claimImage(running.expectedImageBytes());
+        boolean awaitsQueues = running.isCheckpointDue() && running.awaitsShortQueues() && !share.lacksRoom();
+        boolean awaitsRoomForImage = running.isCheckpointDue() && !awaitsQueues && !share.claimImage(running.expectedImageBytes());
+        delaysCheckpoint = awaitsQueues || awaitsRoomForImage;
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
         boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && (disk != null || backlog.isHalfFull()));
         running.setLacksRoom(lacksRoom);

@@ -44,12 +44,16 @@ import org.jspecify.annotations.Nullable;
  * turns with other shards: {@link #pack}, {@link #send}, {@link #stepAside}, and later {@link #runTurn}.
  */
 public final class Shard {
+    private static final int LEAST_TAKEN_PER_SENT = 3;
+
     private final ShardParts parts;
     private final Slices slices;
     private final Pinner pinner;
     private final ReplayCheck replays;
     private final Checkpointer checkpointer;
+    private final QueueCycle queueCycle = new QueueCycle();
     private Direction.Standing standing;
+    private long calledNs;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
     public Shard(int index, RunView outlook, ShardEnvironment world, Driver driver) {
@@ -127,6 +131,7 @@ public final class Shard {
             replays.follow(outlook.owners());
             carryCheckpointInto(next);
         }
+        calledNs = standing.checkpointWanted() && next.checkpointEpoch() == standing.checkpointEpoch() ? calledNs : slices.enteredNs();
         standing = next;
     }
 
@@ -225,6 +230,15 @@ public final class Shard {
                 && parts.incarnation <= standing.checkpointEpoch();
     }
 
+    /**
+     * Says whether a checkpoint that is due would be much smaller a little later. Only a shard that sends far less than it takes may wait,
+     * since its checkpoint must hold whatever it sends meanwhile to those that have taken theirs.
+     */
+    public boolean awaitsShortQueues() {
+        return queueCycle.isWorthWaiting(calledNs, slices.enteredNs())
+                && inflow().bytes() > LEAST_TAKEN_PER_SENT * parts.links.logBytes();
+    }
+
     public void checkpointIfDue() {
         checkpointer.takeIfDue(standing, isCheckpointDue());
         slices.turnToMessages();
@@ -280,6 +294,7 @@ public final class Shard {
         replays.review();
         slices.leave();
         checkpointer.reviewMoveStall();
+        queueCycle.observe(queuedBytes(), hasAwakeObjects(), slices.enteredNs());
     }
 
     /** Gives up whatever is being stored. */
@@ -454,6 +469,7 @@ public final class Shard {
         parts.sends.allowSlack(standing.slackWords());
         enter();
         parts.meter.start(slices.enteredNs());
+        queueCycle.start(slices.enteredNs());
     }
 
     private String describe(Channel channel) {

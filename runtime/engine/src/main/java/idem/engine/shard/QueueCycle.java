@@ -1,0 +1,58 @@
+package idem.engine.shard;
+
+/**
+ * Finds the moment at which a shard's checkpoint is smallest. A merge queues all its senders' requests until the slowest has sent
+ * its mark, and then serves them at once. So its queues rise and fall, and a checkpoint at a trough need not store them.
+ *
+ * <p>Shards may take their checkpoints at any time in an epoch, so a wrong guess only delays a commit.
+ */
+final class QueueCycle {
+    /** Smaller queues are not worth a wait. */
+    private static final long LEAST_BYTES = 256 << 10;
+
+    /** This part of the last peak counts as nothing. */
+    private static final int SHALLOW_DIVISOR = 8;
+
+    private static final int MOST_CYCLES = 2;
+    private static final long MOST_WAIT_NS = 5_000_000_000L;
+
+    /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
+    private static final int STILL_DIVISOR = 3;
+
+    private long queuedBytes;
+    private long changedNs;
+    private long peakBytes;
+
+    /** Queues up to this size are as good as at their last trough. */
+    private long lowBytes = LEAST_BYTES;
+
+    private long troughNs;
+
+    /** About the time between two troughs, or 0 until there has been one. */
+    private long cycleNs;
+
+    void start(long nowNs) {
+        troughNs = nowNs;
+    }
+
+    /** Hears how much is queued, and whether objects are still {@code serving} it. */
+    void observe(long bytes, boolean serving, long nowNs) {
+        changedNs = bytes == queuedBytes ? changedNs : nowNs;
+        queuedBytes = bytes;
+        peakBytes = Math.max(peakBytes, bytes);
+        if (peakBytes > lowBytes && bytes <= peakBytes / (serving ? SHALLOW_DIVISOR : 2)) {
+            lowBytes = Math.max(LEAST_BYTES, bytes + peakBytes / SHALLOW_DIVISOR);
+            cycleNs = Math.max(nowNs - troughNs, cycleNs / 2);
+            troughNs = nowNs;
+            peakBytes = bytes;
+        }
+    }
+
+    /** Says whether a checkpoint that was called for at {@code calledNs} should go on waiting for a trough. */
+    boolean isWorthWaiting(long calledNs, long nowNs) {
+        return queuedBytes > lowBytes
+                && nowNs - troughNs < MOST_CYCLES * cycleNs
+                && nowNs - changedNs < cycleNs / STILL_DIVISOR
+                && nowNs - calledNs < MOST_WAIT_NS;
+    }
+}
