@@ -31,6 +31,19 @@ final class HotSpotFlags {
         }
     }
 
+    /** Sets a flag of 64 bits, and says whether this JVM let it be found. */
+    static boolean set(String flag, long value) {
+        try {
+            RawFields.unsafe("putLong", void.class, long.class, long.class)
+                    .invokeExact(new HotSpotFlags().addressOf(flag), value);
+            return true;
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable _) {
+            return false;
+        }
+    }
+
     /** Adds an item to a flag that is a list, and says whether this JVM let it be found. */
     static boolean addTo(String flag, String item) {
         try {

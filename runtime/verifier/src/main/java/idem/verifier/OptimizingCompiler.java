@@ -1,5 +1,7 @@
 package idem.verifier;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -17,6 +19,19 @@ public final class OptimizingCompiler {
         return jvm.getVMOption("UseCompiler").getValue().equals("true")
                 && (!isTiered || jvm.getVMOption("TieredStopAtLevel").getValue().equals("4"))
                 && !jvm.getVMOption("CompilationMode").getValue().equals("quick-only");
+    }
+
+    /** Changes some of the limits that say when and how it compiles, as far as this JVM allows, and returns what they were. */
+    public static Map<String, Long> tune(Map<String, Long> limits) {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        Map<String, Long> before = new HashMap<>();
+        limits.forEach((flag, limit) -> {
+            long old = Long.parseLong(jvm.getVMOption(flag).getValue());
+            if (HotSpotFlags.set(flag, limit)) {
+                before.put(flag, old);
+            }
+        });
+        return before;
     }
 
     /** {@return whether the user wants no process of Idem's to have it} The launcher reads the same variable. */

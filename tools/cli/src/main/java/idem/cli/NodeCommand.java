@@ -108,8 +108,8 @@ final class NodeCommand extends Subcommand {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "Once idle, exercise the runtime for so long, or until a run comes (default: 20).")
-    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : 20;
+            description = "Once idle, exercise the runtime until it is compiled or a run comes, and for so long at most (default: 40).")
+    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : 40;
 
     /**
      * Lets a test cut and delay links without root; there is no gain to measure. It is off since any client of the

@@ -1,5 +1,7 @@
 package idem.engine.coordinator;
 
+import idem.engine.placement.Dedication;
+import idem.verifier.Trial;
 import idem.engine.placement.Lending;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
@@ -31,6 +33,7 @@ final class ShardMover {
     private final Handovers handovers;
     private final Standbys standbys;
     private final Lending lending;
+    private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
         this.network = network;
@@ -44,6 +47,9 @@ final class ShardMover {
 
     void hear(EpochContext now, int node, Report.Status status) {
         lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
+        if (!Trial.on("oldlend") && status.lendableNs() > 0 && status.borrowers() != borrowers.digest()) {
+            network.toHost(node, borrowers.toPacket());
+        }
         now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()
                 .map(ShardLoad::shard)
@@ -75,6 +81,10 @@ final class ShardMover {
     }
 
     void lendTasks(EpochContext now) {
+        borrowers = new Direction.Borrowers(Dedication.borrowers(pool.admitted(), now.views().dedicated()));
+        if (!Trial.on("oldlend")) {
+            return;
+        }
         lending.spare(now.views().dedicated());
         lending.plan(pool.admitted(), nanoClock.getAsLong())
                 .forEach((node, shares) -> network.toHost(node, new Direction.Lend(shares).toPacket()));
@@ -160,7 +170,7 @@ final class ShardMover {
         ExecutionState course = now.course();
         if (handovers.areUnderWay()) {
             handovers.review(course, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
-        } else if (handovers.haveSettled() && mayBegin) {
+        } else if (handovers.haveSettled() && mayBegin && !Trial.on("nomoves")) {
             handovers.begin(
                     movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
                     course,

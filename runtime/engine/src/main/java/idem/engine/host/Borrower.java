@@ -16,11 +16,17 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Borrower {
     private static final System.Logger LOG = System.getLogger(Borrower.class.getName());
 
+    /** What is borrowed can't be passed on, so a node takes only enough to keep its cores busy. */
+    private static final int ENOUGH_LOANS_PER_CORE = 2;
+
+    private static final long ENOUGH_NS_PER_CORE = 750_000_000;
+
     private final Network network;
     private final ShardScheduler scheduler;
     private final AtomicLong owedNs = new AtomicLong();
     private final AtomicLong tasksRun = new AtomicLong();
     private final AtomicInteger running = new AtomicInteger();
+    private final AtomicInteger loans = new AtomicInteger();
     private volatile boolean closed;
 
     Borrower(Network network, ShardScheduler scheduler) {
@@ -35,6 +41,10 @@ final class Borrower {
     /** Estimates how long what it has borrowed will take. */
     long owedNs() {
         return owedNs.get();
+    }
+
+    boolean hasRoom(int cores) {
+        return !closed && (loans.get() < ENOUGH_LOANS_PER_CORE * cores || owedNs.get() < ENOUGH_NS_PER_CORE * cores);
     }
 
     /** Counts the workers that it has just now. */
@@ -66,11 +76,13 @@ final class Borrower {
             tasks = new Borrowing(loan, world.program());
             runner = world.newTaskRunner(tasks, this::isSliceOver);
             owedNs.addAndGet(taskNs * tasks.size());
+            loans.incrementAndGet();
         }
 
         void queue() {
             NextTask next = tasks.next();
             if (next == null) {
+                loans.decrementAndGet();
                 TaskLoan.Back back = tasks.results();
                 tasksRun.addAndGet(back.results().size());
                 network.toHost(lender, back.toPacket());
@@ -89,6 +101,7 @@ final class Borrower {
                 // If the task is to blame, it fails the run when its own shard comes to it.
                 LOG.log(Level.DEBUG, "gives up borrowed tasks", thrown);
                 owedNs.addAndGet(-taskNs * before);
+                loans.decrementAndGet();
                 return;
             } finally {
                 running.decrementAndGet();

@@ -1,43 +1,100 @@
 package idem.engine.host;
 
-import idem.engine.placement.Lending;
+import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 
-/** Chooses the shards whose tasks a node lends. */
+/**
+ * Finds nodes that would be through with their tasks sooner than this one, and lends them the difference. A task is pure, so
+ * lending it costs only its bytes, where moving its shard would part that from its neighbours. Nor does it need a forecast:
+ * whatever makes a node slow shows in its queue.
+ *
+ * <p>It asks others at random, and goes back to those that have just taken or returned a loan. So a node that has fallen behind is
+ * helped within a few round trips, with or without a leader. The host calls it under its own lock.
+ */
 final class Lender {
-    /** The work that a node keeps at the head of its queues. A loan takes about this long to come back. */
-    private static final long KEPT_NS = 500_000_000;
+    /** Asking costs two packets. A node that has found no borrower waits so long before it tries again. */
+    private static final int TICKS_BETWEEN_SEARCHES = 6;
 
-    private Lender() {}
+    /** A search asks one more node for so much work. */
+    private static final long WAITING_NS_PER_QUESTION = 4_000_000_000L;
 
-    private record Rest(ShardRunner runner, long ns, long keptNs) {}
+    private static final int MOST_QUESTIONS = 32;
+
+    /** A loan to any other node than a neighbour costs a third node's time too. So those get some only beyond this. */
+    private static final long WAITING_NS_PER_NEIGHBOUR = 1_000_000_000;
+
+    private final int node;
+    private final Network network;
+    private final RandomGenerator random;
+    private final Set<Integer> toAsk = new TreeSet<>();
+    private List<Integer> borrowers = List.of();
+    private List<Integer> neighbours = List.of();
+
+    /** As of the last tick, less what has been lent since. */
+    private TaskBacklog backlog = TaskBacklog.NONE;
+
+    private int ticksToSearch;
+
+    Lender(int node, Network network) {
+        this.node = node;
+        this.network = network;
+        random = new SplittableRandom(node);
+    }
+
+    /** Hears which nodes may be asked. */
+    void see(Direction.Borrowers named) {
+        borrowers = named.nodes().stream().filter(other -> other != node).toList();
+        neighbours = borrowers.stream().filter(network::isNeighbour).toList();
+    }
+
+    void tick(TaskBacklog latest) {
+        backlog = latest;
+        if (backlog.isWorthSharing() && !borrowers.isEmpty()) {
+            if (--ticksToSearch <= 0) {
+                search();
+            }
+            toAsk.stream()
+                    .filter(borrowers::contains)
+                    .forEach(other -> network.toHost(other, new Direction.AskForRoom(node).toPacket()));
+        }
+        toAsk.clear();
+    }
+
+    void hearOfResults(int borrower) {
+        toAsk.add(borrower);
+    }
 
     /** Each shard gives the same part of what it has, so that they all stay as far ahead as each other. */
-    static void lend(List<Lending.Share> shares, Collection<ShardRunner> runners) {
-        double allNs = (double) runners.stream()
-                .map(ShardRunner::status)
-                .mapToLong(ShardStatus::lendableNs)
-                .sum();
-        double wantedNs = (double) shares.stream().mapToLong(Lending.Share::ns).sum();
-        Queue<Rest> rests = new PriorityQueue<>(Comparator.comparingLong(rest -> -rest.ns));
-        for (ShardRunner runner : runners) {
-            double part = (double) runner.status().lendableNs() / Math.max(1, allNs);
-            rests.add(new Rest(runner, (long) (part * wantedNs), (long) (part * KEPT_NS)));
+    void lend(Direction.Room room, Collection<ShardRunner> runners) {
+        long ns = backlog.excessOver(room.waitingNs(), room.spareCores());
+        if (ns == 0) {
+            return;
         }
-        for (Lending.Share share : shares) {
-            for (long leftNs = share.ns(); leftNs > 0 && !rests.isEmpty(); ) {
-                Rest rest = rests.remove();
-                long ns = Math.min(leftNs, rest.ns);
-                rest.runner.send(shard -> shard.lend(share.borrower(), ns, rest.keptNs));
-                leftNs -= ns;
-                if (ns < rest.ns) {
-                    rests.add(new Rest(rest.runner, rest.ns - ns, rest.keptNs));
-                }
+        backlog = backlog.without(ns);
+        toAsk.add(room.node());
+        ticksToSearch = 0;
+        double allNs = (double) Math.max(1, TaskBacklog.lendableNs(runners));
+        // This is what the node gets through while the loan is away.
+        double keptNs = (double) ns / room.spareCores() * backlog.spareCores();
+        for (ShardRunner runner : runners) {
+            double part = (double) runner.status().lendableNs() / allNs;
+            if (part > 0) {
+                runner.send(shard -> shard.lend(room.node(), (long) (part * (double) ns), (long) (part * keptNs)));
             }
+        }
+    }
+
+    private void search() {
+        ticksToSearch = TICKS_BETWEEN_SEARCHES;
+        List<Integer> among = backlog.lendableNs() < WAITING_NS_PER_NEIGHBOUR * neighbours.size() ? neighbours : borrowers;
+        for (long left = Math.min(1 + backlog.lendableNs() / WAITING_NS_PER_QUESTION, MOST_QUESTIONS); left > 0; left--) {
+            toAsk.add(among.get(random.nextInt(among.size())));
         }
     }
 }

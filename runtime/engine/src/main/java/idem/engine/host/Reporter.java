@@ -61,6 +61,8 @@ final class Reporter {
     private int gaps = 1;
     private long activity;
     private long activeNs;
+    private int borrowers = Direction.Borrowers.NONE.digest();
+    private double busyCores;
 
     Reporter(Network network, LongSupplier nanoClock, long backlogLimitBytes) {
         this.backlogLimitBytes = backlogLimitBytes;
@@ -78,6 +80,15 @@ final class Reporter {
 
         standing = next;
         collectFor(next.epoch());
+    }
+
+    void see(Direction.Borrowers named) {
+        borrowers = named.digest();
+    }
+
+    /** Returns the cores that the shards were last seen to use, apart from tasks that they could lend. */
+    double busyCores() {
+        return busyCores;
     }
 
     /** Notes a stored checkpoint, and says whether it is the last that the open epoch needs. */
@@ -137,6 +148,9 @@ final class Reporter {
                 .map(runner -> runner.takeLoad(reportedNs))
                 .filter(Objects::nonNull)
                 .toList();
+        if (!loads.isEmpty()) {
+            busyCores = loads.stream().mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs()).sum();
+        }
         List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
@@ -154,6 +168,7 @@ final class Reporter {
                         loads,
                         reportedLendableNs,
                         borrowedNs,
+                        borrowers,
                         agreement,
                         poll,
                         stored)

@@ -49,6 +49,8 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final BlobRef plan;
     private final Network network;
+    private final int cores;
+    private final Lender lender;
     private final Borrower borrower;
     private final UnreachablePeers unreachablePeers;
     private final Contention contention;
@@ -107,6 +109,8 @@ public final class RunHost implements AutoCloseable {
         var runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, nanoClock);
+        cores = settings.cores();
+        lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
         contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
@@ -202,6 +206,7 @@ public final class RunHost implements AutoCloseable {
         coalescer.tick();
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
+        lender.tick(taskBacklog());
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         boolean full = backlog.isFull();
@@ -315,7 +320,13 @@ public final class RunHost implements AutoCloseable {
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
-            case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
+            case Direction.Lend lend -> OldLender.lend(lend.shares(), runners.all());
+            case Direction.Borrowers named -> {
+                lender.see(named);
+                reporter.see(named);
+            }
+            case Direction.AskForRoom(int asker) -> offerRoom(asker);
+            case Direction.Room room -> lender.lend(room, runners.all());
             case Direction.Successors named ->
                 named.successions()
                         .forEach(each ->
@@ -351,8 +362,24 @@ public final class RunHost implements AutoCloseable {
             case TaskLoan.Out out -> {
                 var _ = world.thenAccept(surroundings -> borrower.borrow(fromNode, out, surroundings));
             }
-            case TaskLoan.Back back -> runners.tell(back.shard(), shard -> shard.takeBack(back));
+            case TaskLoan.Back back -> takeBack(fromNode, back);
         }
+    }
+
+    private synchronized void takeBack(int fromNode, TaskLoan.Back back) {
+        runners.tell(back.shard(), shard -> shard.takeBack(back));
+        lender.hearOfResults(fromNode);
+    }
+
+    private void offerRoom(int asker) {
+        if (borrower.hasRoom(cores)) {
+            TaskBacklog own = taskBacklog();
+            network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
+        }
+    }
+
+    private TaskBacklog taskBacklog() {
+        return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - reporter.busyCores());
     }
 
     private void see(Direction.View view) {

@@ -81,7 +81,7 @@ public record PlacementOrder(
         int[] weights = IntStream.of(line)
                 .map(shard -> switch (roleOf[shard]) {
                     case WORKER -> 1;
-                    case CENTRAL -> (int) (CENTRAL_ROOM * (double) workerShards / central.length);
+                    case CENTRAL -> (int) Math.round(CENTRAL_ROOM * (double) workerShards / central.length);
                     case HUB, DISPATCHER -> (int) (roomPerFeeder * feeders[shard]);
                 })
                 .toArray();

@@ -41,6 +41,12 @@ public final class Dedication {
         return new Dedication(line, Rebalancer.willing(live).size()).nodes(owners);
     }
 
+    /** Lists the {@code live} nodes that may borrow tasks. */
+    public static List<Integer> borrowers(List<Member> live, List<Integer> dedicated) {
+        Set<Integer> spared = Set.copyOf(dedicated);
+        return Rebalancer.willing(live).stream().map(Member::node).filter(node -> !spared.contains(node)).toList();
+    }
+
     List<Integer> nodes(int[] owners) {
         return IntStream.of(shards).mapToObj(shard -> owners[shard]).toList();
     }

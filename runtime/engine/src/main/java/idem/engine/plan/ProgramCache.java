@@ -1,5 +1,7 @@
 package idem.engine.plan;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import idem.api.spi.InputReader;
 import idem.engine.ports.BlobRef;
 import idem.verifier.logs.LogMessage;
@@ -17,10 +19,21 @@ import org.jspecify.annotations.Nullable;
 public final class ProgramCache {
     private volatile SoftReference<@Nullable ProgramClasses> latest = new SoftReference<>(null);
 
+    private final Queue<ProgramClasses> setAside = new ConcurrentLinkedQueue<>();
+
     /** As {@link LoadedProgram#LoadedProgram(byte[], Consumer, Function)}. */
     public LoadedProgram load(
             byte[] encodedPlan, Consumer<LogMessage> log, Function<Map<String, List<BlobRef>>, InputReader> openInput) {
         return new LoadedProgram(encodedPlan, log, openInput, this::classesOf);
+    }
+
+    /** Has the next run load its classes anew, but keeps these for good. Unloading them would discard what was compiled with them. */
+    public void setAsideLatest() {
+        ProgramClasses classes = latest.get();
+        if (classes != null) {
+            classes.retire();
+            setAside.add(classes);
+        }
     }
 
     private ProgramClasses classesOf(Plan plan) {

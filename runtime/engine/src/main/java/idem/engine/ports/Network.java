@@ -32,6 +32,11 @@ public interface Network {
         return node;
     }
 
+    /** Says whether a packet for {@code node} usually goes straight there. */
+    default boolean isNeighbour(int node) {
+        return true;
+    }
+
     /** Names the nodes that this run needs to be spared other nodes' frames and checkpoints, in place of those named before. */
     default void dedicate(List<Integer> nodes) {}
 

@@ -58,6 +58,26 @@ public sealed interface Direction {
     /** The host has more tasks waiting than others do. */
     record Lend(List<Lending.Share> shares) implements Direction {}
 
+    /** The nodes that the host may lend tasks to. */
+    record Borrowers(List<Integer> nodes) implements Direction {
+        public static final Borrowers NONE = new Borrowers(List.of());
+
+        /** Returns what a host reports to show that it knows these. */
+        public int digest() {
+            return nodes.hashCode();
+        }
+    }
+
+    /** The host on {@code node} has tasks to lend. One that can take none does not answer. */
+    record AskForRoom(int node) implements Direction {}
+
+    /** The host on {@code node} would borrow tasks. It has so much of them waiting, and so many cores left for them. */
+    record Room(int node, long waitingNs, int spareMillicores) implements Direction {
+        public double spareCores() {
+            return spareMillicores / 1e3;
+        }
+    }
+
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}
 

@@ -50,6 +50,7 @@ public sealed interface Report {
             List<ShardLoad> loads,
             long lendableNs,
             long borrowedNs,
+            int borrowers,
             ReplayAgreement agreement,
             long poll,
             List<Checkpoint> checkpoints)

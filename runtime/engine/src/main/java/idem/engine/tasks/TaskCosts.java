@@ -1,13 +1,14 @@
 package idem.engine.tasks;
 
+import idem.verifier.Trial;
 /** What a shard's tasks have lately cost, and so whether they are worth sending elsewhere. */
 final class TaskCosts {
-    private static final int TASKS_REMEMBERED = 64;
+    private static final int TASKS_REMEMBERED = Trial.on("oldcosts") ? 64 : 512;
 
     /** Several times what it costs both ends to send a task, and each of its words. */
     private static final long LEAST_TASK_NS = 20_000;
 
-    private static final long LEAST_NS_PER_WORD = 500;
+    private static final long LEAST_NS_PER_WORD = Trial.on("oldcosts") ? 500 : 200;
 
     private int seen;
     private double meanNs;

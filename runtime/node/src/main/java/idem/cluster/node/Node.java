@@ -168,7 +168,7 @@ public final class Node implements AutoCloseable {
                 workers.suspects(),
                 System::nanoTime);
         checks = new CheckQueue(settings.ownsProcess());
-        warmUp = new WarmUp(settings.config(), member, this::newHost);
+        warmUp = new WarmUp(settings, member, this::newHost);
 
         transport.addListener(machine);
         member.membership().alsoSeekAt(machine.notes.knownNodes());
@@ -234,7 +234,7 @@ public final class Node implements AutoCloseable {
         data.close();
     }
 
-    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache cache) {
         RunWorkers share = workers.share();
         HostSettings limits =
                 HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
@@ -249,7 +249,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> programs.load(code, log, files::readerOf));
+                code -> cache.load(code, log, files::readerOf));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> disabledClass = why);
         }
@@ -383,7 +383,7 @@ public final class Node implements AutoCloseable {
         @Override
         public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
             warmUp.close();
-            return newHost(run, node, plan, network, blobs);
+            return newHost(run, node, plan, network, blobs, programs);
         }
 
         /** What waits for shards, or asks the file system, leaves the network's thread. */

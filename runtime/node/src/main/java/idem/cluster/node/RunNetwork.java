@@ -68,6 +68,13 @@ final class RunNetwork implements Network {
     }
 
     @Override
+    public boolean isNeighbour(int node) {
+        Address own = directory.addressOf(self);
+        Address other = directory.addressOf(node);
+        return own != null && other != null && transport.grid().areNeighbours(own, other);
+    }
+
+    @Override
     public void dedicate(List<Integer> nodes) {
         transport.dedicate(
                 runTag,

@@ -1,5 +1,8 @@
 package idem.cluster.node;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.CompilationMXBean;
+import idem.engine.plan.ProgramCache;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.warmup.Exercise;
 import idem.engine.plan.Submission;
@@ -17,10 +20,18 @@ import java.util.concurrent.CompletableFuture;
  * real run comes.
  */
 final class WarmUp implements AutoCloseable {
-    /** Each loads the program's classes anew, so the JIT learns not to count on any one program's. */
-    private static final int REHEARSALS = 4;
+    /** So many rehearsals load the program's classes anew, so that the JIT learns not to count on any one program's. */
+    private static final int LOADINGS = 4;
 
-    /** On a busy machine each may be over before its hosts have started, and so have exercised nothing. */
+    /** Those are brief, since what is compiled before the last of them has learnt less. */
+    private static final Duration FIRST_REHEARSAL = Duration.ofMillis(750);
+
+    private static final Duration REHEARSAL = Duration.ofMillis(2_500);
+
+    /** A rehearsal that gives the compilers less to do than this is the last. */
+    private static final long LEAST_COMPILING_MS = 1_000;
+
+    /** On a busy machine the last may be over before its hosts have started, and so have exercised nothing. */
     private static final Duration LAST_CHANCE = Duration.ofSeconds(40);
 
     private static final int SHARDS = 72;
@@ -32,13 +43,14 @@ final class WarmUp implements AutoCloseable {
     /** A voter has joins to serve, so it waits until there has been none for this long. */
     private static final Duration VOTERS_CALM = Duration.ofSeconds(2);
 
-    private final ClusterConfig config;
+    private final NodeSettings settings;
+    private final ProgramCache programs = new ProgramCache();
     private final ClusterMember member;
     private final WarmUpRun.HostFactory hosts;
     private final CompletableFuture<Integer> done = new CompletableFuture<>();
 
-    WarmUp(ClusterConfig config, ClusterMember member, WarmUpRun.HostFactory hosts) {
-        this.config = config;
+    WarmUp(NodeSettings settings, ClusterMember member, WarmUpRun.HostFactory hosts) {
+        this.settings = settings;
         this.member = member;
         this.hosts = hosts;
     }
@@ -61,23 +73,43 @@ final class WarmUp implements AutoCloseable {
             awaitCalm();
             var submission = Submission.inShards(
                     Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
-            int results = 0;
-            try (var stage = new WarmUpNetwork(config)) {
-                for (int i = 0; i < REHEARSALS; i++) {
-                    Duration grace = results == 0 && i == REHEARSALS - 1 ? LAST_CHANCE : Duration.ZERO;
-                    results += new WarmUpRun(stage, hosts, submission, i).run(length.dividedBy(REHEARSALS), grace);
-                }
+            int results;
+            try (var stage = new WarmUpNetwork(settings.config());
+                    var compilation = new EagerCompilation(settings)) {
+                results = rehearse(stage, submission, compilation, length);
             }
-            // A few hundred MiB of garbage have grown old, and now is the time at which a pause holds nobody up.
-            System.gc();
-            int roundsPerMinute = (int) Math.ceilDiv(60_000L * results, Math.max(1, length.toMillis()));
-            member.hosts().ifPresent(hosted -> hosted.reportSpeed(roundsPerMinute));
+            programs.setAsideLatest();
             done.complete(results);
         } catch (InterruptedException | CancellationException _) {
             close();
         } catch (IOException | RuntimeException e) {
             done.completeExceptionally(e);
         }
+    }
+
+    private int rehearse(WarmUpNetwork stage, Submission submission, EagerCompilation compilation, Duration length)
+            throws InterruptedException {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        long deadlineNs = System.nanoTime() + length.toNanos();
+        int results = 0;
+        int number = 0;
+        for (boolean learns = compilers != null; learns && System.nanoTime() - deadlineNs < 0; number++) {
+            long compiledMs = compilers.getTotalCompilationTime();
+            var run = new WarmUpRun(stage, hosts, programs, submission, number);
+            if (number < LOADINGS - 1) {
+                results += run.run(FIRST_REHEARSAL, REHEARSAL);
+                programs.setAsideLatest();
+            } else {
+                int rounds = run.run(REHEARSAL, Duration.ZERO);
+                results += rounds;
+                member.hosts().ifPresent(hosted -> hosted.reportSpeed(rounds));
+                // Its garbage has grown old, and now is the time at which a pause holds nobody up.
+                System.gc();
+                compilation.awaitIdle(deadlineNs);
+                learns = compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
+            }
+        }
+        return results > 0 ? results : new WarmUpRun(stage, hosts, programs, submission, number).run(Duration.ZERO, LAST_CHANCE);
     }
 
     private void awaitCalm() throws InterruptedException {

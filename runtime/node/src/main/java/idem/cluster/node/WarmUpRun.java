@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.plan.ProgramCache;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.transport.Service;
 import idem.engine.coordinator.Coordinator;
@@ -24,20 +25,22 @@ final class WarmUpRun {
 
     /** Must be what makes the node's other hosts, since compiled code is thrown away when it meets other classes. */
     interface HostFactory {
-        Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
+        Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache programs);
     }
 
     private final WarmUpNetwork stage;
     private final HostFactory factory;
+    private final ProgramCache programs;
     private final long run;
     private final MemoryBlobs blobs = new MemoryBlobs();
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final Coordinator coordinator;
     private RunState state;
 
-    WarmUpRun(WarmUpNetwork stage, HostFactory factory, Submission submission, int number) {
+    WarmUpRun(WarmUpNetwork stage, HostFactory factory, ProgramCache programs, Submission submission, int number) {
         this.stage = stage;
         this.factory = factory;
+        this.programs = programs;
         // The machine knows each host by a run's id, and no real run has one of these.
         run = Long.MAX_VALUE / 2 + (long) number * (stage.members().size() + 1);
         List<BlobRef> packs = submission.packs().stream().map(blobs::put).toList();
@@ -71,7 +74,7 @@ final class WarmUpRun {
 
     private Hosted host(Member member) {
         Hosted hosted =
-                factory.host(run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs);
+                factory.host(run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs, programs);
         stage.transportOf(member).onTimedMessage(Service.HOST, (_, label, packet, transit) -> {
             if (label.run() == run) {
                 hosted.host().receive(label.fromNode(), packet, transit);

@@ -12,7 +12,9 @@ public interface Worker {
 
     void endRound(int nextKey);
 
-    record Round(int[] keys, Future<double[]> roots, Future<Double> scale, int nextKey) {}
+    record Items(int[] keys, double[] amounts) {}
+
+    record Round(Future<Items> roots, Future<Double> scale, int nextKey) {}
 
     final class Deferring implements Worker {
         private final Sum sum;
@@ -39,8 +41,8 @@ public interface Worker {
 
         @Override
         public void endRound(int nextKey) {
-            Future<double[]> roots = Idem.task(Deferring::roots, Arrays.copyOf(amounts, count));
-            unsent.add(new Round(Arrays.copyOf(keys, count), roots, latestScale, nextKey));
+            Future<Items> roots = Idem.task(items -> new Items(items.keys(), roots(items.amounts())), new Items(Arrays.copyOf(keys, count), Arrays.copyOf(amounts, count)));
+            unsent.add(new Round(roots, latestScale, nextKey));
             count = 0;
             if (unsent.size() > 1) {
                 send(unsent.remove());
@@ -49,9 +51,10 @@ public interface Worker {
 
         private void send(Round round) {
             double scale = round.scale().get();
-            double[] roots = round.roots().get();
+            Items items = round.roots().get();
+            double[] roots = items.amounts();
             for (int i = 0; i < roots.length; i++) {
-                sum.add(round.keys()[i], scale * roots[i], Double.doubleToLongBits(roots[i]));
+                sum.add(items.keys()[i], scale * roots[i], Double.doubleToLongBits(roots[i]));
             }
             sum.mark(round.nextKey());
         }
