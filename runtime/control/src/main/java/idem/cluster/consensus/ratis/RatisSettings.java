@@ -23,6 +23,12 @@ public final class RatisSettings {
     /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
     private static final int MOST_EXTRA_MS = 2000;
 
+    /** A full collection of a heap of up to this size is over within the least timeout. */
+    private static final int QUICK_HEAP_GIB = 4;
+
+    private static final int PAUSE_MS_PER_GIB = 150;
+    private static final int MOST_PAUSE_MS = 3000;
+
     private RatisSettings() {}
 
     /** Returns how long a seat waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
@@ -32,13 +38,13 @@ public final class RatisSettings {
 
     /**
      * Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with, and the present
-     * {@code allowance} for the network's delay.
+     * {@code allowance} for the network's delay. The voters' heaps are taken to be alike.
      */
-    static RaftProperties forSeatIn(Path folder, int nodes, Duration allowance) {
+    static RaftProperties forSeatIn(Path folder, int nodes, long heapBytes, Duration allowance) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-        elections(properties, extraMs(nodes), allowance.toMillis());
+        elections(properties, extraMs(nodes), pauseMs(heapBytes), allowance.toMillis());
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
         log(properties);
         return properties;
@@ -48,15 +54,20 @@ public final class RatisSettings {
         return (int) Math.min((long) nodes * nodes / 500, MOST_EXTRA_MS);
     }
 
+    /** Ratis hears no notice of a collection. The voters' failure detectors do, and they still unseat a leader that is silent without one. */
+    private static int pauseMs(long heapBytes) {
+        return Math.clamp(PAUSE_MS_PER_GIB * ((heapBytes >> 30) - QUICK_HEAP_GIB), 0, MOST_PAUSE_MS);
+    }
+
     /** The timeouts are patient, since they only matter for a leader that is silent. A dead one is replaced at once. */
-    private static void elections(RaftProperties properties, int extraMs, long allowanceMs) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(LEAST_TIMEOUT_MS + extraMs + allowanceMs / 2));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(MOST_TIMEOUT_MS + extraMs + allowanceMs));
+    private static void elections(RaftProperties properties, int extraMs, int pauseMs, long allowanceMs) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(LEAST_TIMEOUT_MS + extraMs + pauseMs + allowanceMs / 2));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(MOST_TIMEOUT_MS + extraMs + pauseMs + allowanceMs));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100 + allowanceMs / 2));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400 + allowanceMs));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-                properties, millis(2000 + extraMs + allowanceMs / 2));
+                properties, millis(2000 + extraMs + pauseMs + allowanceMs / 2));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs + 2 * allowanceMs));
         // By default a server shuts itself down after a pause of a minute.
