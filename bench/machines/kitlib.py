@@ -3,6 +3,7 @@ import json
 import re
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -30,3 +31,18 @@ def append(path: Path, **fields: object) -> None:
 
 def records(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")] if path.exists() else []
+
+
+def usage_between(samples, start, end):
+    """Returns what one machine used, as totals by name."""
+    used = Counter()
+    within = [sample for sample in samples if start <= sample["time"] <= end]
+    for before, after in zip(within, within[1:]):
+        ticks = [new - old for new, old in zip(after["cpu"], before["cpu"])]
+        used.update(seconds=after["time"] - before["time"], ticks=sum(ticks), idle=ticks[3] + ticks[4], stolen=ticks[7],
+                    packets=after["packets"] - before["packets"], bytes=after["bytes"] - before["bytes"])
+        used.update({"tcp " + name: count - before["tcp"][name] for name, count in after.get("tcp", {}).items()})
+        if "pid" in after and after["pid"] == before.get("pid"):
+            used["disk"] += after["disk"] - before["disk"]
+            used.update({"thread " + name: max(0, count - before["threads"].get(name, 0)) for name, count in after["threads"].items()})
+    return used
