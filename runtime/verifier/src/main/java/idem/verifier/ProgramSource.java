@@ -1,5 +1,7 @@
 package idem.verifier;
 
+import idem.verifier.input.RunInput;
+import java.util.function.Consumer;
 import idem.api.Program;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.Originals;
@@ -24,6 +26,7 @@ public final class ProgramSource {
     private final Predicate<String> isLibraryByPath;
     private final Map<String, byte[]> read = new ConcurrentHashMap<>();
     private final Map<String, Boolean> libraries = new ConcurrentHashMap<>();
+    private volatile Consumer<RunInput> keptFileListener = _ -> {};
 
     private ProgramSource(
             String entryClass,
@@ -114,6 +117,15 @@ public final class ProgramSource {
     /** {@return the class files, once a check has passed them, which is before it runs the wiring} */
     public CompletableFuture<Originals> passedCode() {
         return passedCode;
+    }
+
+    /** Has a check give {@code listener} each file as the wiring hands it to an object, though the rest may yet be refused. It must not block. */
+    public void whenFileIsKept(Consumer<RunInput> listener) {
+        keptFileListener = listener;
+    }
+
+    Consumer<RunInput> keptFileListener() {
+        return keptFileListener;
     }
 
     /** {@return all that has been read so far} */

@@ -1,5 +1,10 @@
 package idem.verifier;
 
+import idem.verifier.program.Stacks;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -116,18 +121,20 @@ public final class Verifier {
 
     private CheckedProgram checkAll() {
         CheckedCode code = readCode();
+        var suspendable = new FutureTask<>(() -> makeSuspendable(code));
         if (codeRefusals.isEmpty()) {
+            Thread.ofPlatform().name("idem-suspendable").stackSize(Stacks.BYTES).daemon().start(suspendable);
             source.passedCode().complete(source.originals());
         }
         try {
-            return wire(code, false);
+            return wire(code, suspendable, false);
         } catch (RefusedException _) {
             // Wiring is deterministic, so a second run makes the same mistakes, and can afford to note their lines.
-            return wire(code, true);
+            return wire(code, suspendable, true);
         }
     }
 
-    private CheckedProgram wire(CheckedCode code, boolean traced) {
+    private CheckedProgram wire(CheckedCode code, Future<SortedMap<String, byte[]>> suspendable, boolean traced) {
         confinement.enter("loading the program");
         ProgramLoader loader = Polls.stoppableLoader(code.classes());
         for (String name : code.classes().keySet()) {
@@ -136,7 +143,7 @@ public final class Verifier {
         confinement.enter("a static initializer");
         StaticObjects statics = StaticObjects.of(code.classes(), loader);
         confinement.enter("the wiring");
-        WiringRun run = WiringRun.of(() -> instantiate(loader), input, statics, traced, confinement::noteProgress);
+        WiringRun run = WiringRun.of(() -> instantiate(loader), input, statics, traced, new WiringRun.Listener(confinement::noteProgress, traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
@@ -164,13 +171,9 @@ public final class Verifier {
                             .toList()));
         }
         confinement.enter("making the code suspendable");
-        SortedMap<String, byte[]> suspendable = Suspendable.transform(code.classes());
-        // Only nodes run these, and the JVM's verdict on them must not wait until then.
-        ProgramLoader trial = new ProgramLoader(suspendable);
-        suspendable.keySet().forEach(name -> verify(name, trial));
         return new CheckedProgram(
                 code.classes(),
-                suspendable,
+                await(suspendable),
                 loader,
                 statics,
                 objects,
@@ -178,6 +181,29 @@ public final class Verifier {
                 run.input(),
                 code.warnings(),
                 source.originals());
+    }
+
+    private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {
+        SortedMap<String, byte[]> suspendable = Suspendable.transform(code.classes());
+        // Only nodes run these, and the JVM's verdict on them must not wait until then.
+        ProgramLoader trial = new ProgramLoader(suspendable);
+        suspendable.keySet().forEach(name -> verify(name, trial));
+        return suspendable;
+    }
+
+    /** Throws what the step threw, as if it had run on this thread. */
+    private static <T> T await(Future<T> step) {
+        try {
+            return step.get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("the check was interrupted");
+        }
     }
 
     /** Has the JVM verify a class now, so that no code runs in a program of which any part is malformed. */

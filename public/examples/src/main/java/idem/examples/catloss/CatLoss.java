@@ -29,7 +29,6 @@ public final class CatLoss implements Program {
         List<Treaty> treaties = Treaty.read(wiring.input());
         List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
         InputFile events = wiring.input().file("events.csv");
-        Events.check(events, settings);
 
         // The order of declaration breaks ties between equal keys: the catalogue goes first, and policies by their ids.
         Catalogue catalogue = wiring.declare("catalogue", Catalogue.class);
@@ -49,6 +48,8 @@ public final class CatLoss implements Program {
         Group group = wiring.create(
                 "group", Group.class, new PublishingGroup(settings, wiring.sender(catalogue), bookSenders, results));
 
+        // The events are sent to the cluster as soon as an object has them, so all that takes long comes after this.
+        wiring.define(catalogue, new EventCatalogue(settings, lookahead, events, perils, regions, books, group));
         for (int id = 0; id < books.length; id++) {
             wiring.define(books[id], new TreatyBook(settings, treaties.get(id), group));
         }
@@ -61,7 +62,7 @@ public final class CatLoss implements Program {
         for (Peril peril : perils) {
             wiring.define(peril, new CoastalPeril(regions));
         }
-        wiring.define(catalogue, new EventCatalogue(settings, lookahead, events, perils, regions, books, group));
+        Events.check(events, settings);
         catalogue.run();
     }
 

@@ -180,10 +180,6 @@ public final class LoadedProgram implements Naming {
     }
 
     public Class<?> classNamed(String name) {
-        try {
-            return Class.forName(name, false, classes.loader);
-        } catch (ClassNotFoundException e) {
-            throw new IllegalStateException("the run's plan lacks the class " + name, e);
-        }
+        return classes.named(name);
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import java.util.concurrent.ConcurrentHashMap;
 import idem.engine.calls.Protocols;
 import idem.engine.frames.ResumePoints;
 import idem.verifier.ProgramLoader;
@@ -22,6 +23,7 @@ final class ProgramClasses {
     final ResumePoints resumePoints;
     private final SortedMap<String, byte[]> checked;
     private final SortedMap<String, byte[]> runnable;
+    private final Map<String, Class<?>> byName = new ConcurrentHashMap<>();
     private volatile boolean retired;
 
     ProgramClasses(Plan plan) {
@@ -32,6 +34,20 @@ final class ProgramClasses {
         statics = StaticObjects.of(checked, loader);
         protocols = new Protocols(loader, names);
         resumePoints = new ResumePoints(loader);
+    }
+
+    /** A restore asks for each object and each reference, and the JVM's own lookup is slow. */
+    Class<?> named(String name) {
+        Class<?> type = byName.get(name);
+        if (type == null) {
+            try {
+                type = Class.forName(name, false, loader);
+            } catch (ClassNotFoundException e) {
+                throw new IllegalStateException("the run's plan lacks the class " + name, e);
+            }
+            byName.put(name, type);
+        }
+        return type;
     }
 
     boolean canServe(Plan plan) {

@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 public final class DeepCopy {
     private final Predicate<Object> isKept;
     private final UnaryOperator<Object> keptAs;
-    private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
+    private final Copies copies = new Copies();
     /** Pairs of an original and its copy, whose references are still to be filled in. */
     private final Deque<Object> unfilled = new ArrayDeque<>();
 

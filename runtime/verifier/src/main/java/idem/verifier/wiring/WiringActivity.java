@@ -32,10 +32,10 @@ final class WiringActivity extends WiredActivity {
     private int identities;
     private boolean closed;
 
-    WiringActivity(StaticObjects statics, Findings findings, Input files, Runnable onProgress) {
+    WiringActivity(StaticObjects statics, Findings findings, Input files, WiringRun.Listener listener) {
         this.statics = statics;
         this.findings = findings;
-        input = new WiringInput(files, this, onProgress);
+        input = new WiringInput(files, this, listener);
         ownStatics = new WiringStatics(statics);
     }
 

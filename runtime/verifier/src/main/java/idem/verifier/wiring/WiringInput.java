@@ -27,16 +27,16 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     private final Input files;
     private final WiringActivity activity;
-    private final Runnable onProgress;
+    private final WiringRun.Listener listener;
     private final Map<String, FileContent> opened = new HashMap<>();
     private final SortedMap<String, FileContent> handedOver = new TreeMap<>();
     private long allowedBytes;
 
-    WiringInput(Input files, WiringActivity activity, Runnable onProgress) {
+    WiringInput(Input files, WiringActivity activity, WiringRun.Listener listener) {
         super("input");
         this.files = files;
         this.activity = activity;
-        this.onProgress = onProgress;
+        this.listener = listener;
     }
 
     @Override
@@ -62,14 +62,16 @@ final class WiringInput extends Anonymous implements Input, InputReader {
         Objects.requireNonNull(opened.get(file)).read(position, into, offset, length);
         allowedBytes -= length;
         if (length > 0 && allowedBytes > 0) {
-            onProgress.run();
+            listener.onProgress().run();
         }
     }
 
     /** Hears of a file that is in an object's first state, or in a request. */
     void noteHandedOver(InputFile file) {
-        if (file.getClass().getName().equals(TableValues.STORED_FILE)) {
-            handedOver.put(file.name(), Objects.requireNonNull(opened.get(file.name())));
+        if (file.getClass().getName().equals(TableValues.STORED_FILE) && !handedOver.containsKey(file.name())) {
+            FileContent content = Objects.requireNonNull(opened.get(file.name()));
+            handedOver.put(file.name(), content);
+            listener.onKept().accept(new RunInput(new TreeMap<>(Map.of(file.name(), content))));
         }
     }
 
@@ -88,7 +90,7 @@ final class WiringInput extends Anonymous implements Input, InputReader {
         SpillFile content = new SpillFile(file);
         Gzip.unpack(file, zipped.size(), zipped::read, (bytes, offset, length) -> {
             content.append(bytes, offset, length);
-            onProgress.run();
+            listener.onProgress().run();
         });
         return content;
     }

@@ -1,5 +1,6 @@
 package idem.verifier.wiring;
 
+import java.util.function.Consumer;
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -20,15 +21,22 @@ import java.util.function.Supplier;
  */
 public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput input, List<Refusal> refusals) {
     /**
+     * Hears how the wiring uses its input, on the wiring's thread.
+     *
+     * @param onProgress is called whenever it gets further with reading
+     * @param onKept is given each file when it is first handed to an object
+     */
+    public record Listener(Runnable onProgress, Consumer<RunInput> onKept) {}
+
+    /**
      * Makes the program and wires it, on the calling thread. What it throws is passed on, unless a refusal explains it.
      *
      * @param traced whether to find the source line of each step, which costs more than the step itself
-     * @param onProgress is called whenever the wiring gets further with reading its input
      */
     public static WiringRun of(
-            Supplier<Program> program, Input files, StaticObjects statics, boolean traced, Runnable onProgress) {
+            Supplier<Program> program, Input files, StaticObjects statics, boolean traced, Listener listener) {
         Findings findings = new Findings(traced);
-        WiringActivity activity = new WiringActivity(statics, findings, files, onProgress);
+        WiringActivity activity = new WiringActivity(statics, findings, files, listener);
         ProgramWiring wiring = new ProgramWiring(statics, findings, activity);
         Activity.enter(activity);
         try {
