@@ -1,5 +1,8 @@
 package idem.cli;
 
+import idem.verifier.input.RunInput;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import idem.cli.manifest.InputHasher;
 import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterClient;
@@ -33,6 +36,8 @@ import picocli.CommandLine.Spec;
 final class ProgramOptions {
     /** Some commands check a program many times. */
     private final AtomicBoolean hasWarned = new AtomicBoolean();
+
+    private final BlockingQueue<RunInput> keptFiles = new LinkedBlockingQueue<>();
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command = CommandSpec.create();
@@ -90,10 +95,16 @@ final class ProgramOptions {
         return passedCode;
     }
 
+    /** Returns the files that a {@link #check} has seen the wiring hand to objects, so far. */
+    BlockingQueue<RunInput> keptFiles() {
+        return keptFiles;
+    }
+
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
         ProgramSource source = source();
         var _ = source.passedCode().thenAccept(passedCode::complete);
+        source.whenFileIsKept(keptFiles::add);
         CheckedProgram checked = Verifier.check(source, settings.isEmpty() ? files() : overlay());
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(checked.warnings(), stderr());

@@ -75,7 +75,7 @@ final class SubmitCommand extends Subcommand {
         try (var check = new Background<>("check", () -> Candidate.toSubmit(program));
                 ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
                 var _ = new Background<>("send-ahead", () -> {
-                    client.sendAhead(program.passedCode());
+                    client.sendAhead(program.passedCode(), program.keptFiles());
                     return true;
                 })) {
             return submit(check.join(), booking, client);

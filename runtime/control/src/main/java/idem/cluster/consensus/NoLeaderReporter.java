@@ -71,6 +71,9 @@ final class NoLeaderReporter {
         } else {
             remedy = "every voter's node is up, so give back their data folders to those that lost them";
         }
+        if (survey.floor().isPresent()) {
+            return "the control group has no leader, and some of its voters don't answer; " + remedy;
+        }
         return "the control group has no leader, and too few of its disks have answered to be sure of what it saved; "
                 + remedy;
     }

@@ -5,8 +5,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How fast the nodes were in their warm-ups, as they told this leader. It is only a hint for placing a run, so the next leader does
- * without. It is thread-safe.
+ * How fast the nodes were in their warm-ups, as they told this leader. It is only a hint for placing a run, so it is not in the
+ * ledger, and the nodes tell the next leader again. It is thread-safe.
  */
 final class NodeSpeeds {
     /** A rented machine is as fast as its neighbours let it be, and those come and go. */

@@ -27,6 +27,7 @@ final class ViewBroadcaster {
 
     /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
     void announce(Views views, int lastAnnounced, boolean checkpointWanted) {
+        views.see(pool.live());
         pool.live().forEach(member -> tell(views, member.node(), lastAnnounced, checkpointWanted));
     }
 

@@ -30,6 +30,7 @@ final class Views {
 
     private final long reportGapNs;
     private final List<Integer> dedicated;
+    private List<Integer> spared = List.of();
 
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
@@ -40,11 +41,17 @@ final class Views {
         this.shortHanded = shortHanded;
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.course().nodes(), hosts);
+        see(hosts);
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
     List<Integer> dedicated() {
         return dedicated;
+    }
+
+    /** A new leader hears the nodes' speeds only after it has made its first views. */
+    void see(List<Member> live) {
+        spared = Dedication.sparedOf(state.line(), state.course().nodes(), live);
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
@@ -62,7 +69,7 @@ final class Views {
                 reportGapNs);
 
         Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
-        return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, dedicated);
+        return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, spared);
     }
 
     /** A host that joined during this epoch tidies its disk later. */

@@ -392,7 +392,7 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                network.dedicate(view.dedicated());
+                network.dedicate(view.spared());
                 adopter.adopt(view);
             });
         } else {

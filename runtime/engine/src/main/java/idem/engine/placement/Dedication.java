@@ -1,5 +1,6 @@
 package idem.engine.placement;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.partition.PlacementOrder;
@@ -41,6 +42,12 @@ public final class Dedication {
         return new Dedication(line, Rebalancer.willing(live).size()).nodes(owners);
     }
 
+    /** Lists the nodes that are spared others' frames and checkpoints: the dedicated ones, and those that are {@link #tooSlow}. */
+    public static List<Integer> sparedOf(PlacementOrder line, int[] owners, List<Member> live) {
+        List<Member> willing = Rebalancer.willing(live);
+        return new Dedication(line, willing.size()).spared(owners, willing);
+    }
+
     /** Lists the {@code live} nodes that may borrow tasks. */
     public static List<Integer> borrowers(List<Member> live, List<Integer> dedicated) {
         Set<Integer> spared = Set.copyOf(dedicated);
@@ -51,21 +58,17 @@ public final class Dedication {
         return IntStream.of(shards).mapToObj(shard -> owners[shard]).toList();
     }
 
+    List<Integer> spared(int[] owners, List<Member> members) {
+        return Stream.concat(nodes(owners).stream(), tooSlow(members).stream()).distinct().toList();
+    }
+
     boolean covers(int shard) {
         return covered.get(shard);
     }
 
-    /** Lists the fastest quarter of the nodes. Their speeds can be compared only if they are all of one size. */
-    static Set<Integer> fastestOf(List<Member> members) {
-        List<Member> rated = members.stream()
-                .filter(member -> member.speed() > 0 && !member.voter())
-                .sorted(Comparator.comparingInt(Member::speed).reversed())
-                .toList();
-        boolean areAlike = rated.stream().mapToInt(Member::cores).distinct().count() == 1;
-        return rated.stream()
-                .limit(areAlike ? rated.size() / 4 : 0)
-                .map(Member::node)
-                .collect(Collectors.toSet());
+    /** Lists the nodes that are given no shards, since every round of the run would wait for them. They still borrow tasks. */
+    Set<Integer> tooSlow(List<Member> members) {
+        return shards.length == 0 ? Set.of() : Speeds.slowestOf(members);
     }
 
     /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
@@ -74,8 +77,10 @@ public final class Dedication {
         if (shards.length == 0) {
             return even;
         }
-        Set<Integer> fastest = fastestOf(members);
+        Set<Integer> fastest = Speeds.fastestOf(members);
         List<Member> others = new ArrayList<>(members);
+        Set<Integer> slow = tooSlow(members);
+        others.removeIf(member -> slow.contains(member.node()));
         Map<Integer, Integer> hubs = new HashMap<>();
         for (int shard : shards) {
             int near = requireNonNull(even.get(shard));

@@ -251,7 +251,7 @@ public final class Rebalancer {
                 .map(shard -> successors.getOrDefault(shard, NOWHERE))
                 .toArray();
         var dedication = new Dedication(line, willing.size());
-        Set<Integer> fastest = Dedication.fastestOf(willing);
+        Set<Integer> fastest = Speeds.fastestOf(willing);
         return Placer.house(forecast(owners, staying, willing), (shard, position) -> {
             int node = nodes[position];
             return node == prepared[shard]
@@ -298,7 +298,7 @@ public final class Rebalancer {
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
     private PlacementProblem forecast(int[] present, int[] owners, List<Member> members) {
         var dedication = new Dedication(line, members.size());
-        Set<Integer> spared = outgrewNode ? Set.of() : Set.copyOf(dedication.nodes(present));
+        Set<Integer> spared = outgrewNode ? Set.of() : Set.copyOf(dedication.spared(present, members));
         Map<Integer, Integer> positions = new HashMap<>();
         members.forEach(member -> positions.put(member.node(), positions.size()));
         List<PlacementProblem.Shard> shards = new ArrayList<>();

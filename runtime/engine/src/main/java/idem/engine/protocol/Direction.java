@@ -24,7 +24,7 @@ public sealed interface Direction {
      * @param shortHanded whether some nodes are away, so that those may be more than the host has room for
      * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
-     * @param dedicated the nodes that are kept for the run's heaviest hubs
+     * @param spared the nodes that are kept for the run's heaviest hubs, or are too slow for it to wait for
      */
     record View(
             int since,
@@ -34,7 +34,7 @@ public sealed interface Direction {
             boolean shortHanded,
             List<BlobRef> packs,
             Retention retention,
-            List<Integer> dedicated)
+            List<Integer> spared)
             implements Direction {}
 
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */

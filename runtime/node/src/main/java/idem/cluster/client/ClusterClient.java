@@ -1,5 +1,7 @@
 package idem.cluster.client;
 
+import idem.verifier.input.RunInput;
+import java.util.concurrent.BlockingQueue;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -75,6 +77,7 @@ public final class ClusterClient implements AutoCloseable {
     private final Calls calls;
     private final LeaderClient line;
     private final BlobClient blobs;
+    private final EarlyUploads earlyUploads;
     private final Duration patience;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
     private volatile int expectedCores;
@@ -85,6 +88,7 @@ public final class ClusterClient implements AutoCloseable {
         this.calls = new Calls(transport);
         this.line = new LeaderClient(config, calls, transport.loop(), patience);
         this.blobs = new BlobClient(transport, line.directory());
+        this.earlyUploads = new EarlyUploads(blobs);
         this.patience = patience;
     }
 
@@ -132,13 +136,17 @@ public final class ClusterClient implements AutoCloseable {
         return line.status();
     }
 
-    /** Finds the leader, and has it begin to check a program's code as soon as that is known. It only saves time. */
-    public void sendAhead(CompletableFuture<Originals> code) {
+    /**
+     * Finds the leader, and has it begin to check a program's code as soon as that is known. Then it stores the {@code files} that the
+     * wiring hands to objects, as they come, until this client's first submission begins. It only saves time.
+     */
+    public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files) throws InterruptedException {
         status();
         byte[] originals = SecondCheck.encode(code.join());
         if (originals.length <= Request.BeginCheck.MOST_BYTES) {
             line.tell(new Request.BeginCheck(originals));
         }
+        earlyUploads.storeUntilTaken(files);
     }
 
     /** Waits until at least {@code count} nodes are live. */
@@ -185,7 +193,9 @@ public final class ClusterClient implements AutoCloseable {
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
         int[] cores = coresByNode();
-        try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
+        try (Uploads uploads = earlyUploads.take()) {
+            uploads.input().onProgress(onProgress);
+            uploads.input().add(program.input());
             return submit(
                     identity,
                     program,
@@ -445,6 +455,7 @@ public final class ClusterClient implements AutoCloseable {
 
     @Override
     public void close() {
+        earlyUploads.giveUp().ifPresent(hashes -> line.tell(new Request.GiveUp(hashes)));
         blobs.close();
         transport.close();
     }

@@ -51,8 +51,7 @@ final class InputUpload {
     }
 
     private final BlobClient blobs;
-    private final Consumer<UploadProgress> listener;
-    private final Map<String, List<Chunk>> files = new TreeMap<>();
+        private final Map<String, List<Chunk>> files = new TreeMap<>();
     private final ExecutorService threads = Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, MOST_THREADS),
             Thread.ofPlatform().name("upload-", 0).daemon().factory());
@@ -60,13 +59,27 @@ final class InputUpload {
     private CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     private UploadProgress progress = UploadProgress.NONE;
     private int unfinished;
+    private Consumer<UploadProgress> listener = _ -> {};
 
-    /** Begins at once. */
-    InputUpload(BlobClient blobs, RunInput input, Consumer<UploadProgress> listener) {
+    InputUpload(BlobClient blobs) {
         this.blobs = blobs;
-        this.listener = listener;
-        input.files().forEach((name, file) -> files.put(name, cut(file)));
-        startUnstored();
+    }
+
+    /** Tells {@code next} how far it has got, now and from now on. */
+    synchronized void onProgress(Consumer<UploadProgress> next) {
+        listener = next;
+        listener.accept(progress);
+    }
+
+    /** Begins with those of the files that it does not have yet. */
+    synchronized void add(RunInput input) {
+        input.files().forEach((name, file) -> {
+            if (!files.containsKey(name) || !files.get(name).getFirst().file.equals(file)) {
+                List<Chunk> chunks = cut(file);
+                files.put(name, chunks);
+                start(chunks.stream().filter(chunk -> chunk.stored == null).toList());
+            }
+        });
     }
 
     /** Completes once every chunk is stored, or one has failed. */
@@ -93,8 +106,9 @@ final class InputUpload {
     }
 
     synchronized void startAgain(Set<BlobRef> lacking) {
-        chunks().filter(chunk -> lacking.contains(chunk.stored)).forEach(chunk -> chunk.stored = null);
-        startUnstored();
+        List<Chunk> again = chunks().filter(chunk -> lacking.contains(chunk.stored)).toList();
+        again.forEach(chunk -> chunk.stored = null);
+        start(again);
     }
 
     void stop() {
@@ -120,11 +134,10 @@ final class InputUpload {
         return progress;
     }
 
-    private synchronized void startUnstored() {
-        List<Chunk> unstored = chunks().filter(chunk -> chunk.stored == null).toList();
+    private synchronized void start(List<Chunk> unstored) {
         if (!unstored.isEmpty()) {
-            done = new CompletableFuture<>();
-            unfinished = unstored.size();
+            done = unfinished == 0 ? new CompletableFuture<>() : done;
+            unfinished += unstored.size();
             report(new UploadProgress(
                     unstored.stream().mapToLong(chunk -> chunk.size).sum(), 0, 0));
             unstored.forEach(chunk -> threads.execute(() -> store(chunk)));

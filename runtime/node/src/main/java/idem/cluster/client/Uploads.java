@@ -24,10 +24,9 @@ final class Uploads implements AutoCloseable {
     private final InputUpload input;
     private long heldNs = System.nanoTime();
 
-    /** Begins with the files that objects read. */
-    Uploads(BlobClient blobs, RunInput files, Consumer<UploadProgress> onProgress) {
+    Uploads(BlobClient blobs) {
         this.blobs = blobs;
-        input = new InputUpload(blobs, files, onProgress);
+        input = new InputUpload(blobs);
     }
 
     InputUpload input() {

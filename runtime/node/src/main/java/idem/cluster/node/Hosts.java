@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import java.time.Duration;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -36,6 +37,8 @@ final class Hosts implements AutoCloseable {
     /** The last packets of so many runs that have stopped are known for what they are, and take none of that room. */
     private static final int MOST_STOPPED_TAGS = 64;
 
+    private static final Duration SPEED_REPEATED_FOR = Duration.ofHours(1);
+
     private record Early(Label label, byte[] packet) {}
 
     private record Tagged(long tag, Hosted hosted) {}
@@ -51,6 +54,8 @@ final class Hosts implements AutoCloseable {
     private long earlyBytes;
     private Map<Long, String> identities = Map.of();
     private @Nullable Leader leader;
+    private int speed;
+    private long speedMeasuredNs;
 
     Hosts(int node, Transport transport, Membership membership, BlobStore store, Machine machine) {
         this.node = node;
@@ -65,11 +70,16 @@ final class Hosts implements AutoCloseable {
     }
 
     /** Tells the leader how fast this node is, as {@link idem.engine.ports.Member#speed} has it. */
-    void reportSpeed(int speed) {
-        Leader last = membership.lastLeader();
-        if (last != null) {
+    synchronized void reportSpeed(int measured) {
+        speed = measured;
+        speedMeasuredNs = transport.loop().nanoTime();
+        sendSpeed(membership.lastLeader());
+    }
+
+    private void sendSpeed(@Nullable Leader to) {
+        if (to != null && speed > 0 && transport.loop().nanoTime() - speedMeasuredNs < SPEED_REPEATED_FOR.toNanos()) {
             transport.send(
-                    last.address(),
+                    to.address(),
                     Service.SPEED,
                     new Label(0, node, 0),
                     ByteBuffer.allocate(Integer.BYTES).putInt(speed).array());
@@ -94,6 +104,7 @@ final class Hosts implements AutoCloseable {
         view.changed().stream().filter(NodeRecord::isLive).forEach(changed -> connectionReset(changed.node()));
         if (!view.leader().equals(leader)) {
             leader = view.leader();
+            sendSpeed(leader);
             connectionReset(view.leader().address());
         }
         view.identities().forEach(store::identify);

@@ -34,6 +34,7 @@ final class WarmUp implements AutoCloseable {
     /** On a busy machine the last may be over before its hosts have started, and so have exercised nothing. */
     private static final Duration LAST_CHANCE = Duration.ofSeconds(40);
 
+    private static final int RATING_PER_ROUND = 16;
     private static final int SHARDS = 72;
     private static final Duration POLL = Duration.ofMillis(250);
 
@@ -48,6 +49,7 @@ final class WarmUp implements AutoCloseable {
     private final ClusterMember member;
     private final WarmUpRun.HostFactory hosts;
     private final CompletableFuture<Integer> done = new CompletableFuture<>();
+    private int speed;
 
     WarmUp(NodeSettings settings, ClusterMember member, WarmUpRun.HostFactory hosts) {
         this.settings = settings;
@@ -102,7 +104,7 @@ final class WarmUp implements AutoCloseable {
             } else {
                 int rounds = run.run(REHEARSAL, Duration.ZERO);
                 results += rounds;
-                member.hosts().ifPresent(hosted -> hosted.reportSpeed(rounds));
+                rate(rounds);
                 // Its garbage has grown old, and now is the time at which a pause holds nobody up.
                 System.gc();
                 compilation.awaitIdle(deadlineNs);
@@ -110,6 +112,12 @@ final class WarmUp implements AutoCloseable {
             }
         }
         return results > 0 ? results : new WarmUpRun(stage, hosts, programs, submission, number).run(Duration.ZERO, LAST_CHANCE);
+    }
+
+    /** Later rehearsals count for more, since less of them goes on compiling. */
+    private void rate(int rounds) {
+        speed = speed / 2 + RATING_PER_ROUND * rounds;
+        member.hosts().ifPresent(hosted -> hosted.reportSpeed(speed));
     }
 
     private void awaitCalm() throws InterruptedException {

@@ -15,7 +15,7 @@ final class FanIn {
     static final Linger HOLD = Linger.upTo(34_000_000);
 
     /** Fewer save less than the holding costs. */
-    private static final int LEAST_SENDERS = System.getProperty("idem.trial", "").contains("nofanin") ? 9999 : 6;
+    private static final int LEAST_SENDERS = System.getProperty("idem.trial", "").contains("fanin") ? 6 : 9999;
 
     /** A hub whose rounds take longer has time for every packet. */
     private static final long LONGEST_ROUND_NS = 400_000_000;

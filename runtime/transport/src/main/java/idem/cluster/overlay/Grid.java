@@ -105,6 +105,13 @@ public final class Grid {
         return path.hops() > 1 && isDedicated(path.firstHop());
     }
 
+    /** Says whether a path goes round all the nodes that should be spared. A third hop is quicker than one of those. */
+    private boolean burdensNobody(Path path) {
+        return IntStream.range(1, path.hops())
+                .mapToObj(stop -> addressOf(path.stops()[stop]))
+                .noneMatch(node -> dedicated.contains(node) || returning.contains(node) || voters.contains(node));
+    }
+
     public boolean isLarge() {
         return large;
     }
@@ -196,6 +203,7 @@ public final class Grid {
         List<Path> sparing =
                 free.stream().filter(path -> !voters.contains(path.firstHop())).toList();
         return oneOf(sparing, ofPair)
+                .or(() -> detours(from, to, 1, ofPair).limit(dedicated.isEmpty() || areNeighbours(from, to) ? 0 : DRAWS_PER_DETOUR).filter(this::burdensNobody).findFirst())
                 .or(() -> oneOf(free, ofPair))
                 .or(() -> oneOf(warm, ofPair))
                 .or(() -> detours(from, to, 1, ofPair).filter(this::isWarm).findFirst())
