@@ -1,5 +1,11 @@
 package idem.cluster.node;
 
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.cluster.warmup.Exercise;
+import idem.engine.plan.Submission;
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.local.StartCache;
@@ -33,6 +39,8 @@ final class CheckProcess {
     /** It is only a limit: the process takes what its check needs. */
     private static final long LEAST_HEAP_BYTES = 2L << 30;
 
+    private static final String REHEARSE = "rehearse";
+    private static final int REHEARSALS = 20;
     private static final int OBJECTS = 3;
     private static final int MOST_TRIES = 3;
     private static final Duration LOOK = Duration.ofSeconds(1);
@@ -55,6 +63,9 @@ final class CheckProcess {
                 .parent()
                 .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
         var in = new DataInputStream(System.in);
+        if (List.of(arguments).contains(REHEARSE)) {
+            rehearse(in);
+        }
         byte[] originals = in.readNBytes(in.readInt());
         CompletableFuture<byte[]> plan = Tasks.call(
                 () -> in.readNBytes(in.readInt()), Thread.ofPlatform().daemon()::start);
@@ -64,6 +75,14 @@ final class CheckProcess {
         System.out.write(objection.orElse("").getBytes(UTF_8));
         System.out.flush();
         System.exit(objection.isPresent() ? OBJECTS : 0);
+    }
+
+    /** Most of a new process's check goes on loading and compiling the check itself. So it practises until there is code to read. */
+    private static void rehearse(InputStream in) throws IOException {
+        Submission exercise = Submission.inShards(Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), 1);
+        for (int left = REHEARSALS; left > 0 && in.available() == 0; left--) {
+            var _ = SecondCheck.objectionTo(exercise.plan(), exercise.originals());
+        }
     }
 
     /** Starts a process for the check. */
@@ -91,6 +110,15 @@ final class CheckProcess {
     }
 
     static Process start() throws IOException {
+        return start(List.of());
+    }
+
+    /** Starts one that is not needed yet. */
+    static Process startSpare() throws IOException {
+        return start(List.of(REHEARSE));
+    }
+
+    private static Process start(List<String> arguments) throws IOException {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
@@ -108,6 +136,7 @@ final class CheckProcess {
                 "-cp",
                 System.getProperty("java.class.path"),
                 CheckProcess.class.getName());
+        command.addAll(arguments);
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();

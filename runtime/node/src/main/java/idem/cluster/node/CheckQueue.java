@@ -21,10 +21,23 @@ final class CheckQueue implements AutoCloseable {
     private final boolean ownsProcess;
     private final Lock checking = new ReentrantLock();
     private final AtomicReference<@Nullable CheckProcess> begun = new AtomicReference<>();
+    private final AtomicReference<@Nullable Process> spare = new AtomicReference<>();
+    private boolean closed;
 
     /** A node that does not own its process checks in that process. */
     CheckQueue(boolean ownsProcess) {
         this.ownsProcess = ownsProcess;
+    }
+
+    /** Has a process ready for the next code that is sent ahead. It only saves time. */
+    synchronized void prepare() {
+        try {
+            if (ownsProcess && !closed && spare.get() == null) {
+                spare.set(CheckProcess.startSpare());
+            }
+        } catch (IOException _) {
+            // The check starts its own, and says what is wrong if it can't.
+        }
     }
 
     /** Begins a check in place of any that still awaits its plan, unless another is under way. It only saves time. */
@@ -34,7 +47,8 @@ final class CheckQueue implements AutoCloseable {
                 CheckProcess earlier = begun.get();
                 if (earlier == null || !earlier.isOf(originals)) {
                     abandon(earlier);
-                    var next = new CheckProcess(CheckProcess.start(), originals);
+                    Process ready = spare.getAndSet(null);
+var next = new CheckProcess(ready != null && ready.isAlive() ? ready : CheckProcess.start(), originals);
                     begun.set(next);
                     CompletableFuture.delayedExecutor(PLAN_AWAITED_S, TimeUnit.SECONDS)
                             .execute(() -> abandon(next));
@@ -56,7 +70,9 @@ final class CheckQueue implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
+        Optional.ofNullable(spare.getAndSet(null)).ifPresent(Process::destroyForcibly);
         abandon(begun.get());
     }
 

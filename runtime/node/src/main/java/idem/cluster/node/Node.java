@@ -168,7 +168,7 @@ public final class Node implements AutoCloseable {
                 workers.suspects(),
                 System::nanoTime);
         checks = new CheckQueue(settings.ownsProcess());
-        warmUp = new WarmUp(settings, member, this::newHost);
+        warmUp = new WarmUp(settings, member, checks, this::newHost);
 
         transport.addListener(machine);
         member.membership().alsoSeekAt(machine.notes.knownNodes());

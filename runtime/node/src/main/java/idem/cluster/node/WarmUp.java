@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.protocol.Leader;
 import java.lang.management.ManagementFactory;
 import java.lang.management.CompilationMXBean;
 import idem.engine.plan.ProgramCache;
@@ -47,13 +48,15 @@ final class WarmUp implements AutoCloseable {
     private final NodeSettings settings;
     private final ProgramCache programs = new ProgramCache();
     private final ClusterMember member;
+    private final CheckQueue checks;
     private final WarmUpRun.HostFactory hosts;
     private final CompletableFuture<Integer> done = new CompletableFuture<>();
     private int speed;
 
-    WarmUp(NodeSettings settings, ClusterMember member, WarmUpRun.HostFactory hosts) {
+    WarmUp(NodeSettings settings, ClusterMember member, CheckQueue checks, WarmUpRun.HostFactory hosts) {
         this.settings = settings;
         this.member = member;
+        this.checks = checks;
         this.hosts = hosts;
     }
 
@@ -73,6 +76,10 @@ final class WarmUp implements AutoCloseable {
     private void run(Duration length) {
         try {
             awaitCalm();
+            Leader leader = member.membership().currentLeader();
+            if (leader != null && leader.address().equals(settings.address())) {
+                checks.prepare();
+            }
             var submission = Submission.inShards(
                     Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
             int results;
