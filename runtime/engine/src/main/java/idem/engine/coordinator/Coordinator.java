@@ -111,7 +111,7 @@ public final class Coordinator {
         ExecutionState course = state.course();
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
-            int previous = known == null ? course.epoch() : known.epoch().number();
+            int previous = known == null ? course.epoch() : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
@@ -129,7 +129,10 @@ public final class Coordinator {
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
-            broadcaster.announce(views, previous, checkpointWanted);
+            // Hosts can do nothing for a run without owners, and their answers would hold up the view that they need.
+            if (known.isPlaced()) {
+                broadcaster.announce(views, previous, checkpointWanted);
+            }
         }
         decide(known);
         mover.lendTasks(known);
@@ -207,7 +210,7 @@ public final class Coordinator {
         if (!lost) {
             pool.judge(now.epoch().owners());
         }
-        if (now.epoch().owners().contains(Owner.NOBODY.node())) {
+        if (!now.isPlaced()) {
             mover.start(now);
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();

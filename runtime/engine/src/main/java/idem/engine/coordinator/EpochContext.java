@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.run.Owner;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
 import idem.engine.run.ExecutionState;
@@ -17,6 +18,10 @@ import java.util.Set;
 record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, Rebalancer rebalancer) {
     ExecutionState course() {
         return state.course();
+    }
+
+    boolean isPlaced() {
+        return !epoch.owners().contains(Owner.NOBODY.node());
     }
 
     boolean hasOwnersOutside(List<Member> members) {
