@@ -8,13 +8,6 @@ public final class Trial {
 
     private Trial() {}
 
-    /** Notes the time of a step of the start. */
-    public static void mark(String step) {
-        if (on("marks")) {
-            System.err.println("mark " + step + " " + System.currentTimeMillis());
-        }
-    }
-
     /** {@return whether a variant is on} */
     public static boolean on(String name) {
         return ON.contains(name);

@@ -64,7 +64,6 @@ final class SubmitCommand extends Subcommand {
         if (cores < 0 || cores > MOST_CORES) {
             throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
         }
-idem.verifier.Trial.mark("parsed");
         RunOptions booking = options.booking();
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {

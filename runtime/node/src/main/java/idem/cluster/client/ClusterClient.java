@@ -142,12 +142,10 @@ public final class ClusterClient implements AutoCloseable {
      */
     public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files) throws InterruptedException {
         status();
-idem.verifier.Trial.mark("connected");
         byte[] originals = SecondCheck.encode(code.join());
         if (originals.length <= Request.BeginCheck.MOST_BYTES) {
             line.tell(new Request.BeginCheck(originals));
         }
-idem.verifier.Trial.mark("code-sent");
         earlyUploads.storeUntilTaken(files);
     }
 
@@ -194,7 +192,6 @@ idem.verifier.Trial.mark("code-sent");
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
-idem.verifier.Trial.mark("wired");
         int[] cores = coresByNode();
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
@@ -248,7 +245,6 @@ idem.verifier.Trial.mark("wired");
             RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
                     .along(submission.line())
                     .withInput(uploads.input().stored());
-idem.verifier.Trial.mark("stored");
             switch (record(new Request.Submit(identity.toString(), origin, state))) {
                 case Reply.Submitted submitted -> {
                     return submitted.run();
@@ -538,13 +534,11 @@ idem.verifier.Trial.mark("stored");
     }
 
     private SortedMap<String, List<BlobRef>> awaitInput(Uploads uploads) {
-idem.verifier.Trial.mark("packed");
         try {
             transfer(uploads.input().transfer(), InputUpload.MOST_BYTES_AT_ONCE, "store the input", uploads::holdIfDue);
         } catch (ClusterException e) {
             throw e.getCause() instanceof UnreadableInputError unreadable ? unreadable.asRefusal() : e;
         }
-idem.verifier.Trial.mark("input-stored");
         return uploads.input().chunksByFile();
     }
 
