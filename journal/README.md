@@ -114,6 +114,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
+- [the-slowest-machine](the-slowest-machine.md): lending between neighbours, sparing slow machines, and lost segments.
+- [compiling-before-the-run](compiling-before-the-run.md): why the warm-up's code did not last, and what makes it.
 - [night-on-600](night-on-600.md): the main job at its full size, and what its path waits for there.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.

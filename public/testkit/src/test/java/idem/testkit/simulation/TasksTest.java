@@ -138,7 +138,7 @@ class TasksTest {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
         script.cluster.lost = packet -> !lending
                 && PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Lend;
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Borrowers;
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);

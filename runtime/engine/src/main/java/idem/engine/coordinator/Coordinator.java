@@ -135,7 +135,7 @@ public final class Coordinator {
             }
         }
         decide(known);
-        mover.lendTasks(known);
+        mover.chooseBorrowers(known);
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -213,9 +213,8 @@ public final class Coordinator {
         if (!now.isPlaced()) {
             mover.start(now);
         } else if (lost) {
-            long nowNs = nanoClock.getAsLong();
-            scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
+            scheduler.lost(nanoClock.getAsLong());
+mover.recover(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {

@@ -1,8 +1,6 @@
 package idem.engine.coordinator;
 
 import idem.engine.placement.Dedication;
-import idem.verifier.Trial;
-import idem.engine.placement.Lending;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Member;
@@ -21,7 +19,7 @@ import java.util.stream.Collectors;
 
 /**
  * Carries out a run's placement: it asks the {@link Rebalancer} where shards belong, has their successors fetch them, and
- * proposes the moves. It also tells nodes to lend tasks. The coordinator calls it under its own lock.
+ * proposes the moves. It also tells nodes whom they may lend tasks to. The coordinator calls it under its own lock.
  */
 final class ShardMover {
     private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
@@ -32,7 +30,6 @@ final class ShardMover {
     private final LongSupplier nanoClock;
     private final Handovers handovers;
     private final Standbys standbys;
-    private final Lending lending;
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
@@ -42,12 +39,10 @@ final class ShardMover {
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
         standbys = new Standbys(network, nowNs);
-        lending = new Lending(nowNs);
     }
 
     void hear(EpochContext now, int node, Report.Status status) {
-        lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
-        if (!Trial.on("oldlend") && status.lendableNs() > 0 && status.borrowers() != borrowers.digest()) {
+        if (status.canLend() && status.borrowers() != borrowers.digest()) {
             network.toHost(node, borrowers.toPacket());
         }
         now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
@@ -80,14 +75,8 @@ final class ShardMover {
         }
     }
 
-    void lendTasks(EpochContext now) {
+    void chooseBorrowers(EpochContext now) {
         borrowers = new Direction.Borrowers(Dedication.borrowers(pool.admitted(), now.views().dedicated()));
-        if (!Trial.on("oldlend")) {
-            return;
-        }
-        lending.spare(now.views().dedicated());
-        lending.plan(pool.admitted(), nanoClock.getAsLong())
-                .forEach((node, shares) -> network.toHost(node, new Direction.Lend(shares).toPacket()));
     }
 
     /** Gives the shards their first owners. */
@@ -101,8 +90,7 @@ final class ShardMover {
     }
 
     /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now, long nowNs) {
-        lending.hurry(nowNs);
+    void recover(EpochContext now) {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
@@ -170,7 +158,7 @@ final class ShardMover {
         ExecutionState course = now.course();
         if (handovers.areUnderWay()) {
             handovers.review(course, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
-        } else if (handovers.haveSettled() && mayBegin && !Trial.on("nomoves")) {
+        } else if (handovers.haveSettled() && mayBegin) {
             handovers.begin(
                     movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
                     course,

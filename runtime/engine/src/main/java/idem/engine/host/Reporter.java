@@ -34,9 +34,6 @@ final class Reporter {
      */
     private static final long LEAST_QUIET_NS = 40_000_000;
 
-    /** A restored shard may bring seconds of tasks that the run is waiting for, and other nodes must soon help with those. */
-    private static final long FLOOD_NS = 1_000_000_000;
-
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
@@ -51,7 +48,7 @@ final class Reporter {
     private boolean reportedIdle;
     private boolean reportedCrowded;
     private long reportedUnguarded;
-    private long reportedLendableNs;
+    private boolean reportedCanLend;
     private int reportedAgreedIn;
     private int reportedEpoch;
     private long poll;
@@ -125,24 +122,25 @@ final class Reporter {
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
-        boolean flooded = lendableNs(runners) > 2 * reportedLendableNs + FLOOD_NS;
+        // A restored shard may bring seconds of tasks that the run is waiting for, to a node that has never lent any.
+        boolean lacksBorrowers = !reportedCanLend && borrowers == Direction.Borrowers.NONE.digest() && canLend(runners);
         // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
         // report.
         boolean caughtUp = agreed && reportedEpoch == standing.epoch();
-        return caughtUp || flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
+        return caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
-    void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
+    void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         doubted = false;
 
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
-        reportedLendableNs = lendableNs(runners);
+        reportedCanLend = canLend(runners);
         reportedUnguarded = unguarded(runners);
         gaps = Math.min(
-                gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
+                gaps + 1, reportedIdle ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
         Progress progress = statusesOf(runners).map(ShardStatus::progress).reduce(Progress.NONE, Progress::plus);
         List<ShardLoad> loads = runners.stream()
                 .map(runner -> runner.takeLoad(reportedNs))
@@ -166,8 +164,7 @@ final class Reporter {
                         progress,
                         exposureOf(runners),
                         loads,
-                        reportedLendableNs,
-                        borrowedNs,
+                        reportedCanLend,
                         borrowers,
                         agreement,
                         poll,
@@ -207,8 +204,8 @@ final class Reporter {
                 .orElse(ReplayAgreement.NONE);
     }
 
-    private static long lendableNs(Collection<ShardRunner> runners) {
-        return statusesOf(runners).mapToLong(ShardStatus::lendableNs).sum();
+    private static boolean canLend(Collection<ShardRunner> runners) {
+ return TaskBacklog.lendableNs(runners) > 0;
     }
 
     private static long unguarded(Collection<ShardRunner> runners) {

@@ -320,7 +320,6 @@ public final class RunHost implements AutoCloseable {
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
-            case Direction.Lend lend -> OldLender.lend(lend.shares(), runners.all());
             case Direction.Borrowers named -> {
                 lender.see(named);
                 reporter.see(named);
@@ -424,7 +423,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void report() {
-        reporter.report(runners.all(), borrower.owedNs(), isCrowded(), unreachablePeers.unreachable());
+        reporter.report(runners.all(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle

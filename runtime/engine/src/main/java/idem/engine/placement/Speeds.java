@@ -10,9 +10,9 @@ import java.util.stream.Collectors;
 /** Picks nodes by how they did in their warm-ups. Speeds can be compared only if the nodes are all of one size. */
 final class Speeds {
     /** A node with less than this share of the median's speed is slow. */
-    private static final double SLOW = Integer.getInteger("idem.slow", 8) == 8 ? 0.85 : 1.0;
+    private static final double SLOW = 0.85;
 
-    private static final int NODES_PER_SLOW = Integer.getInteger("idem.slow", 8);
+    private static final int NODES_PER_SLOW = 8;
 
     private Speeds() {}
 

@@ -1,7 +1,6 @@
 package idem.engine.protocol;
 
 import idem.engine.checkpoint.Layer;
-import idem.engine.placement.Lending;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import idem.engine.wire.PacketKind;
@@ -54,9 +53,6 @@ public sealed interface Direction {
 
     /** From one shard to the next that can answer it. */
     record Inquire(int shard, DeadlockProbe inquiry) implements Direction {}
-
-    /** The host has more tasks waiting than others do. */
-    record Lend(List<Lending.Share> shares) implements Direction {}
 
     /** The nodes that the host may lend tasks to. */
     record Borrowers(List<Integer> nodes) implements Direction {

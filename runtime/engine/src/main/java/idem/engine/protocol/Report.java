@@ -31,8 +31,8 @@ public sealed interface Report {
      * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param loads of the shards that have run for long enough since the last report
-     * @param lendableNs how long its waiting tasks would take, of those that it could lend
-     * @param borrowedNs the same for those that it has borrowed
+     * @param canLend whether it has tasks waiting that other nodes could run
+     * @param borrowers the {@link Direction.Borrowers#digest} of those that it knows
      * @param poll the latest that it has heard
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
@@ -48,8 +48,7 @@ public sealed interface Report {
             Progress progress,
             WorkAtRisk exposure,
             List<ShardLoad> loads,
-            long lendableNs,
-            long borrowedNs,
+            boolean canLend,
             int borrowers,
             ReplayAgreement agreement,
             long poll,

@@ -1,6 +1,5 @@
 package idem.engine.scheduling;
 
-import idem.verifier.Trial;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.futures.FutureName;
@@ -36,7 +35,6 @@ public final class ShardScheduler {
     /** A shard that has nothing to replay would otherwise keep the favour, and its idle turns could starve the others. */
     private static final long FAVOUR_LAPSES_NS = 5_000_000_000L;
 
-    private static final boolean YIELDS = Trial.on("yield");
     private final Threads workers;
     private final LongSupplier nanoClock;
     private final Queue<Turn> waiting = new PriorityQueue<>();
@@ -232,9 +230,6 @@ public final class ShardScheduler {
 
         /** Says whether the running turn should end even before its slice is over. */
         public boolean areUrgentlyWanted() {
-            if (YIELDS && purpose == Purpose.BACKGROUND_TASKS && waitingTurns == 0) {
-                Thread.yield();
-            }
             return workers.areUrgentlyWanted()
                     || switch (purpose) {
                         case OBJECTS -> false;

@@ -1,14 +1,13 @@
 package idem.engine.tasks;
 
-import idem.verifier.Trial;
 /** What a shard's tasks have lately cost, and so whether they are worth sending elsewhere. */
 final class TaskCosts {
-    private static final int TASKS_REMEMBERED = Trial.on("oldcosts") ? 64 : 512;
+    private static final int TASKS_REMEMBERED = 512;
 
-    /** Several times what it costs both ends to send a task, and each of its words. */
+    /** About twice what it costs both ends to send a task, and each of its words. */
     private static final long LEAST_TASK_NS = 20_000;
 
-    private static final long LEAST_NS_PER_WORD = Trial.on("oldcosts") ? 500 : 200;
+    private static final long LEAST_NS_PER_WORD = 200;
 
     private int seen;
     private double meanNs;

@@ -86,9 +86,7 @@ class QuarantineTest {
                 unreachable,
                 Progress.NONE,
                 WorkAtRisk.NONE,
-                List.of(),
-                0,
-                0,
+                List.of(), false, 0,
                 ReplayAgreement.NONE,
                 0,
                 List.of());

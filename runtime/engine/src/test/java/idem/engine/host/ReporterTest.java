@@ -29,7 +29,7 @@ class ReporterTest {
     @Test
     void aDoubtOrAComplaintIsReportedWithinOneGap() {
         settle(600);
-        reporter.report(List.of(), 0, false, List.of());
+        reporter.report(List.of(), false, List.of());
         reporter.doubt();
         assertThat(reportsIn(600, List.of())).isEqualTo(1);
         assertThat(reportsIn(600, List.of(7))).isEqualTo(1);
@@ -46,7 +46,7 @@ class ReporterTest {
         for (long ms = 0; ms < millis; ms += 20) {
             nowNs += 20 * MS;
             if (reporter.isDue(List.of(), false, unreachable)) {
-                reporter.report(List.of(), 0, false, unreachable);
+                reporter.report(List.of(), false, unreachable);
             }
         }
         return reports;

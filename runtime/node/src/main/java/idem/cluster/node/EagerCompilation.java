@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
 import idem.verifier.OptimizingCompiler;
-import idem.verifier.Trial;
 
 /**
  * Has the JIT compile all that a {@link WarmUp} runs, and in a way that outlasts it, until this is closed.
@@ -42,10 +41,10 @@ final class EagerCompilation implements AutoCloseable {
 
     /** A node that shares its process leaves the JIT as it is. */
     EagerCompilation(NodeSettings node) {
-        if (node.ownsProcess() && !Trial.on("lazy")) {
+        if (node.ownsProcess()) {
         usual.putAll(OptimizingCompiler.tune(SOON));
         }
-        if (node.ownsProcess() && node.cores() <= MOST_CORES_WITHOUT_TRAPS && !Trial.on("traps")) {
+        if (node.ownsProcess() && node.cores() <= MOST_CORES_WITHOUT_TRAPS) {
             usual.putAll(OptimizingCompiler.tune(WITHOUT_TRAPS));
         }
     }

@@ -86,6 +86,14 @@ class CheckProcessTest {
         }
     }
 
+    @Test
+    void aSpareProcessJudgesTheCodeThatItIsSentAndNotWhatItPractisedOn() throws IOException, InterruptedException {
+        Submission other = submission(Nothing.class);
+
+        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(other.plan())).isEmpty();
+        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(sound.plan())).isPresent();
+    }
+
     private static Submission submission(Class<? extends Program> program) {
         return Submission.inShards(Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY), 2);
     }

@@ -1,5 +1,9 @@
 package idem.cluster.node;
 
+import idem.engine.ports.BlobRef;
+import idem.verifier.input.RunInput;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,6 +110,31 @@ class ObjectsReadInputTest {
 
             assertHashes(cluster, submit(cluster, second), second);
             assertThat(uploaded).isEqualTo(new UploadProgress(same.length + 1_000, 1_000, same.length));
+        }
+    }
+
+    @Test
+    void aFileIsStoredOnceAnObjectHasItAndIsNotSentAgainWithThePlan() throws Exception {
+        var input = new MemoryInput(Map.of("data", random(1, 1_000)));
+        String sha256 = Sha256.of(input.bytes("data"));
+        var source = ProgramSource.ofClass(Hashing.class);
+        var kept = new LinkedBlockingQueue<RunInput>();
+        source.whenFileIsKept(kept::add);
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var ahead = new FutureTask<>(() -> {
+                cluster.client.sendAhead(source.passedCode(), kept);
+                return true;
+            });
+            Thread.ofPlatform().daemon().start(ahead);
+            var program = Verifier.check(source, input);
+            var chunk = new BlobRef(sha256, 1_000, List.of(cluster.client.status().live().getFirst().disk()));
+            InProcessCluster.await(() -> cluster.client.fetchUnlessGone(chunk).isPresent());
+
+            long run = cluster.client.submit(UUID.randomUUID(), RunOptions.NONE, "hashing", program, new byte[0], () -> InputHashes.NONE, progress -> uploaded = progress);
+
+            assertHashes(cluster, run, input);
+            assertThat(uploaded).isEqualTo(new UploadProgress(1_000, 1_000, 0));
+            assertThat(ahead.get()).isTrue();
         }
     }
 

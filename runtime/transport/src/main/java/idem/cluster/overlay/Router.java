@@ -43,7 +43,6 @@ public final class Router {
     private final SearchLimits limits;
     private final Map<Address, PeerSession> pairs = new ConcurrentHashMap<>();
     private final Map<Address, BaseDelay> baseDelays = new ConcurrentHashMap<>();
-    private final Map<Address, FanIn> fanIns = new ConcurrentHashMap<>();
     private final Map<Address, Loop.Timer> warming = new HashMap<>();
     private final Map<Long, Set<Address>> dedicatedByRun = new HashMap<>();
     private volatile Grid grid = Grid.UNKNOWN;
@@ -118,7 +117,7 @@ public final class Router {
         long[] stops = envelope.stops();
         for (int i = 1; i < stops.length - 1; i++) {
             if (stops[i] == ownKey) {
-                forward(hop, frame.in(timedAtCorner(hop, envelope)), stops[i + 1]);
+                forward(frame.in(timedAtCorner(hop, envelope)), stops[i + 1]);
                 return;
             }
         }
@@ -248,27 +247,13 @@ public final class Router {
         return envelope.timedBy(envelope.timer().forward(base.excessUs(differenceUs, nowNs), nowNs));
     }
 
-    private void forward(Address hop, Frame frame, long nextKey) {
+    private void forward(Frame frame, long nextKey) {
         Address next = grid.addressOf(nextKey);
         if (next == null) {
             links.counters().framesDropped.increment();
         } else {
-            hops.forward(new Route(next, Lane.BULK), gather(hop, next, frame));
+            hops.forward(new Route(next, Lane.BULK), frame);
         }
-    }
-
-    /** What one hub sends another is what the run waits for, so that is never held. */
-    private Frame gather(Address hop, Address next, Frame frame) {
-        Grid now = grid;
-        boolean isUrgentPacket = frame.kind() == Frame.Kind.MESSAGE
-                && frame.service() == Service.HOST
-                && frame.linger().equals(Linger.NONE);
-        if (!isUrgentPacket || !now.isDedicated(next) || now.isDedicated(hop)) {
-            return frame;
-        }
-        long nowNs = links.loop().nanoTime();
-        return frame.lingering(
-                fanIns.computeIfAbsent(next, _ -> new FanIn(nowNs)).admit(hop.key(), nowNs));
     }
 
     private PeerSession pairWith(Address peer) {

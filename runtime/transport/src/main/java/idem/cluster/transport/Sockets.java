@@ -180,9 +180,7 @@ final class Sockets implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 128 << 10));
                 if (epoll) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
-                    if (!System.getProperty("idem.trial", "").contains("rto200")) {
-                    resendSooner(channel);
-                    }
+                                        resendSooner(channel);
                 }
                 if (tls != null) {
                     SslHandler handler = tls.newHandler(channel.alloc());

@@ -34,6 +34,16 @@ class GridTest {
     }
 
     @Test
+    void aPairWhoseCornersAreAHubAndAVoterGoesRoundThem() {
+        List<Address> nodes = nodes(64);
+        Grid grid = new Grid(nodes, nodes, List.of(nodes.get(2)), true).sparing(Set.of(), Set.of(nodes.get(7)));
+
+        assertThat(stopsAlongGrid(grid, grid.usual(nodes.get(3), nodes.get(6))))
+                .hasSize(4)
+                .doesNotContain(nodes.get(2), nodes.get(7));
+    }
+
+    @Test
     void aPairWhoseCornersHaveBothJustReturnedGoesRoundThem() {
         List<Address> nodes = nodes(64);
         Set<Address> corners = Set.of(nodes.get(2), nodes.get(7));

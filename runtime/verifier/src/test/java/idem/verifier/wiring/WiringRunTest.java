@@ -107,7 +107,7 @@ class WiringRunTest {
                 MemoryInput.EMPTY,
                 StaticObjects.of(new TreeMap<>(), getClass().getClassLoader()),
                 false,
-                () -> {});
+                new WiringRun.Listener(() -> {}, _ -> {}));
         assertThatIllegalStateException().isThrownBy(() -> kept[0].declare("late", Ledger.class));
         assertThatIllegalStateException().isThrownBy(input[0]::files);
     }

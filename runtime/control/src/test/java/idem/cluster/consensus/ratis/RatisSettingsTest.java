@@ -1,0 +1,30 @@
+package idem.cluster.consensus.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+
+class RatisSettingsTest {
+    @Test
+    void noSeatOfALargeHeapGivesUpOnALeaderWithinAFullCollection() {
+        RaftProperties large = settingsFor(12L << 30);
+
+        assertThat(RaftServerConfigKeys.Rpc.timeoutMin(large).toLong(TimeUnit.MILLISECONDS)).isGreaterThanOrEqualTo(2_000);
+        assertThat(RaftServerConfigKeys.LeaderElection.leaderStepDownWaitTime(large))
+                .isGreaterThan(RaftServerConfigKeys.Rpc.timeoutMax(large));
+    }
+
+    @Test
+    void aSmallHeapAddsNothingToAnElection() {
+        assertThat(RaftServerConfigKeys.Rpc.timeoutMin(settingsFor(3L << 30)).toLong(TimeUnit.MILLISECONDS))
+                .isEqualTo(RatisSettings.leastElectionTimeout(4).toMillis());
+    }
+
+    private static RaftProperties settingsFor(long heapBytes) {
+        return RatisSettings.forSeatIn(Path.of("seat"), 4, heapBytes, Duration.ZERO);
+    }
+}
