@@ -1,9 +1,9 @@
 package idem.verifier;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
 
 /** C2, the JVM's optimizing compiler, which has given wrong results in many ways. See {@code docs/jit.md}. */
 public final class OptimizingCompiler {

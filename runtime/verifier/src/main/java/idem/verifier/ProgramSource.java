@@ -1,9 +1,8 @@
 package idem.verifier;
 
-import idem.verifier.input.RunInput;
-import java.util.function.Consumer;
 import idem.api.Program;
 import idem.verifier.classes.ApiLibrary;
+import idem.verifier.input.RunInput;
 import idem.verifier.program.Originals;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,5 @@
 package idem.verifier;
 
-import idem.verifier.program.Stacks;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -19,6 +14,7 @@ import idem.verifier.heap.StaticObjects;
 import idem.verifier.program.CheckedClasses;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
+import idem.verifier.program.Stacks;
 import idem.verifier.program.WiredObject;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusedException;
@@ -31,6 +27,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** The determinism check, from a program's class files to its wired objects. It has no off switch. */
 public final class Verifier {
@@ -123,7 +123,11 @@ public final class Verifier {
         CheckedCode code = readCode();
         var suspendable = new FutureTask<>(() -> makeSuspendable(code));
         if (codeRefusals.isEmpty()) {
-            Thread.ofPlatform().name("idem-suspendable").stackSize(Stacks.BYTES).daemon().start(suspendable);
+            Thread.ofPlatform()
+                    .name("idem-suspendable")
+                    .stackSize(Stacks.BYTES)
+                    .daemon()
+                    .start(suspendable);
             source.passedCode().complete(source.originals());
         }
         try {
@@ -143,7 +147,14 @@ public final class Verifier {
         confinement.enter("a static initializer");
         StaticObjects statics = StaticObjects.of(code.classes(), loader);
         confinement.enter("the wiring");
-        WiringRun run = WiringRun.of(() -> instantiate(loader), input, statics, traced, new WiringRun.Listener(confinement::noteProgress, traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
+        WiringRun run = WiringRun.of(
+                () -> instantiate(loader),
+                input,
+                statics,
+                traced,
+                new WiringRun.Listener(
+                        confinement::noteProgress,
+                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();

@@ -108,7 +108,8 @@ final class NodeCommand extends Subcommand {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            description = "Once idle, exercise the runtime until it is compiled or a run comes, and for so long at most (default: 40).")
+            description =
+                    "Once idle, exercise the runtime until it is compiled or a run comes, and for so long at most (default: 40).")
     private int warmUpS = SmallHeapMode.isCrowded() ? 0 : 40;
 
     /**

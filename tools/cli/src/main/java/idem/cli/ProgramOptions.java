@@ -1,8 +1,5 @@
 package idem.cli;
 
-import idem.verifier.input.RunInput;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import idem.cli.manifest.InputHasher;
 import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterClient;
@@ -14,6 +11,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import idem.workloads.Generator;
@@ -24,7 +22,9 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

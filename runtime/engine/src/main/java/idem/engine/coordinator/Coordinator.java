@@ -7,7 +7,6 @@ import idem.engine.ports.Network;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
-import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
@@ -111,7 +110,9 @@ public final class Coordinator {
         ExecutionState course = state.course();
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
-            int previous = known == null ? course.epoch() : known.isPlaced() ? known.epoch().number() : 0;
+            int previous = known == null
+                    ? course.epoch()
+                    : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
@@ -214,7 +215,7 @@ public final class Coordinator {
             mover.start(now);
         } else if (lost) {
             scheduler.lost(nanoClock.getAsLong());
-mover.recover(now);
+            mover.recover(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {

@@ -1,9 +1,9 @@
 package idem.engine.coordinator;
 
-import idem.engine.run.Owner;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
 import idem.engine.run.ExecutionState;
+import idem.engine.run.Owner;
 import idem.engine.run.RunState;
 import java.util.HashSet;
 import java.util.List;

@@ -76,7 +76,8 @@ final class ShardMover {
     }
 
     void chooseBorrowers(EpochContext now) {
-        borrowers = new Direction.Borrowers(Dedication.borrowers(pool.admitted(), now.views().dedicated()));
+        borrowers = new Direction.Borrowers(
+                Dedication.borrowers(pool.admitted(), now.views().dedicated()));
     }
 
     /** Gives the shards their first owners. */

@@ -92,8 +92,11 @@ final class Lender {
 
     private void search() {
         ticksToSearch = TICKS_BETWEEN_SEARCHES;
-        List<Integer> among = backlog.lendableNs() < WAITING_NS_PER_NEIGHBOUR * neighbours.size() ? neighbours : borrowers;
-        for (long left = Math.min(1 + backlog.lendableNs() / WAITING_NS_PER_QUESTION, MOST_QUESTIONS); left > 0; left--) {
+        List<Integer> among =
+                backlog.lendableNs() < WAITING_NS_PER_NEIGHBOUR * neighbours.size() ? neighbours : borrowers;
+        for (long left = Math.min(1 + backlog.lendableNs() / WAITING_NS_PER_QUESTION, MOST_QUESTIONS);
+                left > 0;
+                left--) {
             toAsk.add(among.get(random.nextInt(among.size())));
         }
     }

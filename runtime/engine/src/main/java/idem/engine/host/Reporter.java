@@ -139,15 +139,16 @@ final class Reporter {
         reportedCrowded = crowded;
         reportedCanLend = canLend(runners);
         reportedUnguarded = unguarded(runners);
-        gaps = Math.min(
-                gaps + 1, reportedIdle ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
+        gaps = Math.min(gaps + 1, reportedIdle ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
         Progress progress = statusesOf(runners).map(ShardStatus::progress).reduce(Progress.NONE, Progress::plus);
         List<ShardLoad> loads = runners.stream()
                 .map(runner -> runner.takeLoad(reportedNs))
                 .filter(Objects::nonNull)
                 .toList();
         if (!loads.isEmpty()) {
-            busyCores = loads.stream().mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs()).sum();
+            busyCores = loads.stream()
+                    .mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs())
+                    .sum();
         }
         List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
@@ -205,7 +206,7 @@ final class Reporter {
     }
 
     private static boolean canLend(Collection<ShardRunner> runners) {
- return TaskBacklog.lendableNs(runners) > 0;
+        return TaskBacklog.lendableNs(runners) > 0;
     }
 
     private static long unguarded(Collection<ShardRunner> runners) {

@@ -1,6 +1,5 @@
 package idem.engine.placement;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import idem.engine.partition.PlacementOrder;
@@ -15,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a machine for each of a run's {@linkplain PlacementOrder#dedicated heaviest hubs}. It is given no other shards and borrows
@@ -51,7 +50,10 @@ public final class Dedication {
     /** Lists the {@code live} nodes that may borrow tasks. */
     public static List<Integer> borrowers(List<Member> live, List<Integer> dedicated) {
         Set<Integer> spared = Set.copyOf(dedicated);
-        return Rebalancer.willing(live).stream().map(Member::node).filter(node -> !spared.contains(node)).toList();
+        return Rebalancer.willing(live).stream()
+                .map(Member::node)
+                .filter(node -> !spared.contains(node))
+                .toList();
     }
 
     List<Integer> nodes(int[] owners) {
@@ -59,7 +61,9 @@ public final class Dedication {
     }
 
     List<Integer> spared(int[] owners, List<Member> members) {
-        return Stream.concat(nodes(owners).stream(), tooSlow(members).stream()).distinct().toList();
+        return Stream.concat(nodes(owners).stream(), tooSlow(members).stream())
+                .distinct()
+                .toList();
     }
 
     boolean covers(int shard) {

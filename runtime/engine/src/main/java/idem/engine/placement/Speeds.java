@@ -1,10 +1,10 @@
 package idem.engine.placement;
 
 import idem.engine.ports.Member;
-import java.util.Set;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Picks nodes by how they did in their warm-ups. Speeds can be compared only if the nodes are all of one size. */
@@ -19,7 +19,10 @@ final class Speeds {
     /** Lists the fastest quarter. */
     static Set<Integer> fastestOf(List<Member> members) {
         List<Member> rated = slowestFirst(members);
-        return rated.reversed().stream().limit(rated.size() / 4).map(Member::node).collect(Collectors.toSet());
+        return rated.reversed().stream()
+                .limit(rated.size() / 4)
+                .map(Member::node)
+                .collect(Collectors.toSet());
     }
 
     /** Lists the few that are well behind the rest, if any are. */
@@ -27,7 +30,8 @@ final class Speeds {
         List<Member> rated = slowestFirst(members);
         return rated.stream()
                 .limit(rated.size() / NODES_PER_SLOW)
-                .filter(member -> member.speed() < SLOW * rated.get(rated.size() / 2).speed())
+                .filter(member ->
+                        member.speed() < SLOW * rated.get(rated.size() / 2).speed())
                 .map(Member::node)
                 .collect(Collectors.toCollection(TreeSet::new));
     }

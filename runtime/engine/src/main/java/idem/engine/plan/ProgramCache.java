@@ -1,13 +1,13 @@
 package idem.engine.plan;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import idem.api.spi.InputReader;
 import idem.engine.ports.BlobRef;
 import idem.verifier.logs.LogMessage;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

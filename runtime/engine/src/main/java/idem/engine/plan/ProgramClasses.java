@@ -1,6 +1,5 @@
 package idem.engine.plan;
 
-import java.util.concurrent.ConcurrentHashMap;
 import idem.engine.calls.Protocols;
 import idem.engine.frames.ResumePoints;
 import idem.verifier.ProgramLoader;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A program's classes, defined and initialized. They hold nothing of a run, since each object has its own copy of the static

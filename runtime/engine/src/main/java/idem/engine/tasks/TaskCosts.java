@@ -4,10 +4,10 @@ package idem.engine.tasks;
 final class TaskCosts {
     private static final int TASKS_REMEMBERED = 512;
 
-    /** About twice what it costs both ends to send a task, and each of its words. */
+    /** A little more than it costs both ends to send a task, and each of its words. */
     private static final long LEAST_TASK_NS = 20_000;
 
-    private static final long LEAST_NS_PER_WORD = 200;
+    private static final long LEAST_NS_PER_WORD = 150;
 
     private int seen;
     private double meanNs;

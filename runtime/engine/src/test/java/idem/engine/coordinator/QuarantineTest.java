@@ -86,7 +86,9 @@ class QuarantineTest {
                 unreachable,
                 Progress.NONE,
                 WorkAtRisk.NONE,
-                List.of(), false, 0,
+                List.of(),
+                false,
+                0,
                 ReplayAgreement.NONE,
                 0,
                 List.of());

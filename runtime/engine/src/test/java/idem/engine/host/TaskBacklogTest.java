@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class TaskBacklogTest {
@@ -21,7 +22,8 @@ class TaskBacklogTest {
 
     @Test
     void aNodeWhoseObjectsKeepItBusyLendsItsTasksAndBorrowsNone() {
-        assertThat(new TaskBacklog(2_000 * MS, 0, 0.25).excessOver(2_000 * MS, 1)).isPositive();
+        assertThat(new TaskBacklog(2_000 * MS, 0, 0.25).excessOver(2_000 * MS, 1))
+                .isPositive();
         assertThat(new TaskBacklog(2_000 * MS, 0, 1).excessOver(0, 0.1)).isZero();
     }
 

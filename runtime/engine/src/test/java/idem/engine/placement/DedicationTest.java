@@ -87,22 +87,30 @@ class DedicationTest {
     void aDedicatedNodeBorrowsNoTasks() {
         List<Integer> dedicated = Dedication.nodesOf(partition.line(), owners, members);
 
-        assertThat(Dedication.borrowers(members, dedicated)).hasSize(NODES - hubs.length).doesNotContainAnyElementsOf(dedicated);
+        assertThat(Dedication.borrowers(members, dedicated))
+                .hasSize(NODES - hubs.length)
+                .doesNotContainAnyElementsOf(dedicated);
     }
 
     @Test
     void theSlowestNodesGetNoShardsAndPassNothingOnButStillBorrow() {
         List<Integer> slow = List.of(20, 41, 77);
         List<Member> uneven = members.stream()
-                .map(member -> slow.contains(member.node()) ? new Member(member.node(), member.node(), member.node(), 1, false, false, 60) : member)
+                .map(member -> slow.contains(member.node())
+                        ? new Member(member.node(), member.node(), member.node(), 1, false, false, 60)
+                        : member)
                 .toList();
 
         assertThat(apply(rebalancer.start(uneven, 0)).values()).doesNotContainAnyElementsOf(slow);
         assertThat(IntStream.of(owners).distinct()).hasSize(NODES - slow.size());
         assertThat(Dedication.sparedOf(partition.line(), owners, uneven)).containsAll(slow);
-        assertThat(Dedication.borrowers(uneven, Dedication.nodesOf(partition.line(), owners, uneven))).containsAll(slow);
-        List<Member> left = uneven.stream().filter(member -> member.node() % 10 != 9).toList();
-        assertThat(rebalancer.house(owners, left, Map.of()).values()).isNotEmpty().doesNotContainAnyElementsOf(slow);
+        assertThat(Dedication.borrowers(uneven, Dedication.nodesOf(partition.line(), owners, uneven)))
+                .containsAll(slow);
+        List<Member> left =
+                uneven.stream().filter(member -> member.node() % 10 != 9).toList();
+        assertThat(rebalancer.house(owners, left, Map.of()).values())
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(slow);
     }
 
     private Map<Integer, Integer> apply(Map<Integer, Integer> moves) {

@@ -1,7 +1,5 @@
 package idem.cluster.client;
 
-import idem.verifier.input.RunInput;
-import java.util.concurrent.BlockingQueue;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -27,6 +25,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -41,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -140,7 +140,8 @@ public final class ClusterClient implements AutoCloseable {
      * Finds the leader, and has it begin to check a program's code as soon as that is known. Then it stores the {@code files} that the
      * wiring hands to objects, as they come, until this client's first submission begins. It only saves time.
      */
-    public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files) throws InterruptedException {
+    public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files)
+            throws InterruptedException {
         status();
         byte[] originals = SecondCheck.encode(code.join());
         if (originals.length <= Request.BeginCheck.MOST_BYTES) {

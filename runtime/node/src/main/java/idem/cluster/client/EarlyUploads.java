@@ -2,11 +2,11 @@ package idem.cluster.client;
 
 import idem.cluster.store.BlobClient;
 import idem.verifier.input.RunInput;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the input of a client's first submission while its wiring is still running. It is thread-safe. */
 final class EarlyUploads {

@@ -51,7 +51,7 @@ final class InputUpload {
     }
 
     private final BlobClient blobs;
-        private final Map<String, List<Chunk>> files = new TreeMap<>();
+    private final Map<String, List<Chunk>> files = new TreeMap<>();
     private final ExecutorService threads = Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, MOST_THREADS),
             Thread.ofPlatform().name("upload-", 0).daemon().factory());
@@ -106,7 +106,8 @@ final class InputUpload {
     }
 
     synchronized void startAgain(Set<BlobRef> lacking) {
-        List<Chunk> again = chunks().filter(chunk -> lacking.contains(chunk.stored)).toList();
+        List<Chunk> again =
+                chunks().filter(chunk -> lacking.contains(chunk.stored)).toList();
         again.forEach(chunk -> chunk.stored = null);
         start(again);
     }

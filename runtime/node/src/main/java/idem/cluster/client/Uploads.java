@@ -3,7 +3,6 @@ package idem.cluster.client;
 import idem.cluster.store.BlobClient;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
-import idem.verifier.input.RunInput;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The blobs of one submission, which are kept at hand until the cluster has accepted it. It is thread-safe. */

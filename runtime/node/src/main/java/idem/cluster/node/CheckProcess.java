@@ -1,20 +1,20 @@
 package idem.cluster.node;
 
-import idem.verifier.MemoryInput;
-import idem.verifier.ProgramSource;
-import idem.verifier.Verifier;
-import idem.cluster.warmup.Exercise;
-import idem.engine.plan.Submission;
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.local.StartCache;
 import idem.cluster.time.Tasks;
+import idem.cluster.warmup.Exercise;
 import idem.engine.plan.SecondCheck;
+import idem.engine.plan.Submission;
 import idem.verifier.JvmSettings;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,7 +79,8 @@ final class CheckProcess {
 
     /** Most of a new process's check goes on loading and compiling the check itself. So it practises until there is code to read. */
     private static void rehearse(InputStream in) throws IOException {
-        Submission exercise = Submission.inShards(Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), 1);
+        Submission exercise =
+                Submission.inShards(Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), 1);
         for (int left = REHEARSALS; left > 0 && in.available() == 0; left--) {
             var _ = SecondCheck.objectionTo(exercise.plan(), exercise.originals());
         }

@@ -48,7 +48,8 @@ final class CheckQueue implements AutoCloseable {
                 if (earlier == null || !earlier.isOf(originals)) {
                     abandon(earlier);
                     Process ready = spare.getAndSet(null);
-var next = new CheckProcess(ready != null && ready.isAlive() ? ready : CheckProcess.start(), originals);
+                    var next = new CheckProcess(
+                            ready != null && ready.isAlive() ? ready : CheckProcess.start(), originals);
                     begun.set(next);
                     CompletableFuture.delayedExecutor(PLAN_AWAITED_S, TimeUnit.SECONDS)
                             .execute(() -> abandon(next));

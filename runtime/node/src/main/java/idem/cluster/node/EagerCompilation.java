@@ -1,11 +1,11 @@
 package idem.cluster.node;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.time.Duration;
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
 import idem.verifier.OptimizingCompiler;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Has the JIT compile all that a {@link WarmUp} runs, and in a way that outlasts it, until this is closed.
@@ -42,7 +42,7 @@ final class EagerCompilation implements AutoCloseable {
     /** A node that shares its process leaves the JIT as it is. */
     EagerCompilation(NodeSettings node) {
         if (node.ownsProcess()) {
-        usual.putAll(OptimizingCompiler.tune(SOON));
+            usual.putAll(OptimizingCompiler.tune(SOON));
         }
         if (node.ownsProcess() && node.cores() <= MOST_CORES_WITHOUT_TRAPS) {
             usual.putAll(OptimizingCompiler.tune(WITHOUT_TRAPS));

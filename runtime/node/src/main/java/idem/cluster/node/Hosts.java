@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import java.time.Duration;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
@@ -17,6 +16,7 @@ import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,16 +1,15 @@
 package idem.cluster.node;
 
 import idem.cluster.protocol.Leader;
-import java.lang.management.ManagementFactory;
-import java.lang.management.CompilationMXBean;
-import idem.engine.plan.ProgramCache;
-import idem.cluster.transport.ClusterConfig;
 import idem.cluster.warmup.Exercise;
+import idem.engine.plan.ProgramCache;
 import idem.engine.plan.Submission;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +117,9 @@ final class WarmUp implements AutoCloseable {
                 learns = compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
             }
         }
-        return results > 0 ? results : new WarmUpRun(stage, hosts, programs, submission, number).run(Duration.ZERO, LAST_CHANCE);
+        return results > 0
+                ? results
+                : new WarmUpRun(stage, hosts, programs, submission, number).run(Duration.ZERO, LAST_CHANCE);
     }
 
     /** Later rehearsals count for more, since less of them goes on compiling. */

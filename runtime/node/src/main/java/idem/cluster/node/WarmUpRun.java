@@ -1,9 +1,9 @@
 package idem.cluster.node;
 
-import idem.engine.plan.ProgramCache;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.transport.Service;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.plan.ProgramCache;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -73,8 +73,8 @@ final class WarmUpRun {
     }
 
     private Hosted host(Member member) {
-        Hosted hosted =
-                factory.host(run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs, programs);
+        Hosted hosted = factory.host(
+                run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs, programs);
         stage.transportOf(member).onTimedMessage(Service.HOST, (_, label, packet, transit) -> {
             if (label.run() == run) {
                 hosted.host().receive(label.fromNode(), packet, transit);

@@ -41,7 +41,9 @@ public interface Worker {
 
         @Override
         public void endRound(int nextKey) {
-            Future<Items> roots = Idem.task(items -> new Items(items.keys(), roots(items.amounts())), new Items(Arrays.copyOf(keys, count), Arrays.copyOf(amounts, count)));
+            Future<Items> roots = Idem.task(
+                    items -> new Items(items.keys(), roots(items.amounts())),
+                    new Items(Arrays.copyOf(keys, count), Arrays.copyOf(amounts, count)));
             unsent.add(new Round(roots, latestScale, nextKey));
             count = 0;
             if (unsent.size() > 1) {

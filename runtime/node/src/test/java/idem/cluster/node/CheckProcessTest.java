@@ -90,8 +90,10 @@ class CheckProcessTest {
     void aSpareProcessJudgesTheCodeThatItIsSentAndNotWhatItPractisedOn() throws IOException, InterruptedException {
         Submission other = submission(Nothing.class);
 
-        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(other.plan())).isEmpty();
-        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(sound.plan())).isPresent();
+        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(other.plan()))
+                .isEmpty();
+        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(sound.plan()))
+                .isPresent();
     }
 
     private static Submission submission(Class<? extends Program> program) {

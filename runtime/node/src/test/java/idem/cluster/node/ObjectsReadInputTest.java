@@ -1,9 +1,5 @@
 package idem.cluster.node;
 
-import idem.engine.ports.BlobRef;
-import idem.verifier.input.RunInput;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,11 +16,13 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
 import idem.engine.run.Phase;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.input.RunInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -127,10 +127,20 @@ class ObjectsReadInputTest {
             });
             Thread.ofPlatform().daemon().start(ahead);
             var program = Verifier.check(source, input);
-            var chunk = new BlobRef(sha256, 1_000, List.of(cluster.client.status().live().getFirst().disk()));
+            var chunk = new BlobRef(
+                    sha256,
+                    1_000,
+                    List.of(cluster.client.status().live().getFirst().disk()));
             InProcessCluster.await(() -> cluster.client.fetchUnlessGone(chunk).isPresent());
 
-            long run = cluster.client.submit(UUID.randomUUID(), RunOptions.NONE, "hashing", program, new byte[0], () -> InputHashes.NONE, progress -> uploaded = progress);
+            long run = cluster.client.submit(
+                    UUID.randomUUID(),
+                    RunOptions.NONE,
+                    "hashing",
+                    program,
+                    new byte[0],
+                    () -> InputHashes.NONE,
+                    progress -> uploaded = progress);
 
             assertHashes(cluster, run, input);
             assertThat(uploaded).isEqualTo(new UploadProgress(1_000, 1_000, 0));

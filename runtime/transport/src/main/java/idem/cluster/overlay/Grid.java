@@ -203,7 +203,10 @@ public final class Grid {
         List<Path> sparing =
                 free.stream().filter(path -> !voters.contains(path.firstHop())).toList();
         return oneOf(sparing, ofPair)
-                .or(() -> detours(from, to, 1, ofPair).limit(dedicated.isEmpty() || areNeighbours(from, to) ? 0 : DRAWS_PER_DETOUR).filter(this::burdensNobody).findFirst())
+                .or(() -> detours(from, to, 1, ofPair)
+                        .limit(dedicated.isEmpty() || areNeighbours(from, to) ? 0 : DRAWS_PER_DETOUR)
+                        .filter(this::burdensNobody)
+                        .findFirst())
                 .or(() -> oneOf(free, ofPair))
                 .or(() -> oneOf(warm, ofPair))
                 .or(() -> detours(from, to, 1, ofPair).filter(this::isWarm).findFirst())

@@ -1,13 +1,12 @@
 package idem.cluster.transport;
 
-import io.netty.channel.ChannelException;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import idem.cluster.time.Loop;
 import idem.cluster.time.ThreadLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -24,6 +23,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -180,7 +180,7 @@ final class Sockets implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 128 << 10));
                 if (epoll) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
-                                        resendSooner(channel);
+                    resendSooner(channel);
                 }
                 if (tls != null) {
                     SslHandler handler = tls.newHandler(channel.alloc());

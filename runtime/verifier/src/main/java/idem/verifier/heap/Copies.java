@@ -1,9 +1,9 @@
 package idem.verifier.heap;
 
-import java.util.Map;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,8 @@ final class Copies {
     private Map<Object, Object> others = Map.of();
 
     @SuppressWarnings("ReferenceEquality")
-    @Nullable Object get(Object original) {
+    @Nullable
+    Object get(Object original) {
         for (int i = 0; i < end; i += 2) {
             if (listed[i] == original) {
                 return listed[i + 1];

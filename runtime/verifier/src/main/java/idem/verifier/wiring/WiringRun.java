@@ -1,6 +1,5 @@
 package idem.verifier.wiring;
 
-import java.util.function.Consumer;
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -11,6 +10,7 @@ import idem.verifier.input.RunInput;
 import idem.verifier.program.WiringRequest;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**

@@ -114,7 +114,8 @@ final class RatisReplica implements Replica {
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forSeatIn(folder, nodes, Runtime.getRuntime().maxMemory(), allowance))
+                .setProperties(RatisSettings.forSeatIn(
+                        folder, nodes, Runtime.getRuntime().maxMemory(), allowance))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)

@@ -61,7 +61,8 @@ public final class RatisSettings {
 
     /** The timeouts are patient, since they only matter for a leader that is silent. A dead one is replaced at once. */
     private static void elections(RaftProperties properties, int extraMs, int pauseMs, long allowanceMs) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(LEAST_TIMEOUT_MS + extraMs + pauseMs + allowanceMs / 2));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(
+                properties, millis(LEAST_TIMEOUT_MS + extraMs + pauseMs + allowanceMs / 2));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(MOST_TIMEOUT_MS + extraMs + pauseMs + allowanceMs));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100 + allowanceMs / 2));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400 + allowanceMs));

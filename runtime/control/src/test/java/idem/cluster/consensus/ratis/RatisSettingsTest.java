@@ -1,19 +1,21 @@
 package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.junit.jupiter.api.Test;
 
 class RatisSettingsTest {
     @Test
     void noSeatOfALargeHeapGivesUpOnALeaderWithinAFullCollection() {
         RaftProperties large = settingsFor(12L << 30);
 
-        assertThat(RaftServerConfigKeys.Rpc.timeoutMin(large).toLong(TimeUnit.MILLISECONDS)).isGreaterThanOrEqualTo(2_000);
+        assertThat(RaftServerConfigKeys.Rpc.timeoutMin(large).toLong(TimeUnit.MILLISECONDS))
+                .isGreaterThanOrEqualTo(2_000);
         assertThat(RaftServerConfigKeys.LeaderElection.leaderStepDownWaitTime(large))
                 .isGreaterThan(RaftServerConfigKeys.Rpc.timeoutMax(large));
     }
