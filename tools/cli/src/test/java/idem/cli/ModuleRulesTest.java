@@ -106,6 +106,7 @@ class ModuleRulesTest {
                         "Node",
                         "NodeInput",
                         "ChunkCache",
+                        "EagerCompilation",
                         "WarmUp",
                         "WarmUpRun",
                         "Workers",

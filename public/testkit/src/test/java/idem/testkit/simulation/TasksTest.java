@@ -34,6 +34,13 @@ class TasksTest {
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
+    /** Who may borrow the worker's tasks. */
+    private enum Borrowers {
+        NOBODY,
+        ALL_BUT_THE_CLOCKS_NODE,
+        ALL
+    }
+
     @ParameterizedTest
     @CsvSource({"true, false", "false, false", "false, true"})
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
@@ -119,14 +126,16 @@ class TasksTest {
     }
 
     private static void assertLendingDoesNotSlowIt(boolean shortcuts) {
-        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true, shortcuts);
-        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false, shortcuts);
+        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, shortcuts);
+        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.NOBODY, shortcuts);
         assertThat(withNs[LAST_STEPS - 1]).as(LOST).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
     }
 
+    /** If the node that stalls did its third of the tasks, a third of the stall would be lost however far the others worked ahead. */
     private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts) {
-        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending, shortcuts);
-        long[] calmNs = timesOfLastResults(lag, 0, lending, shortcuts);
+        Borrowers borrowers = lending ? Borrowers.ALL_BUT_THE_CLOCKS_NODE : Borrowers.NOBODY;
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, borrowers, shortcuts);
+        long[] calmNs = timesOfLastResults(lag, 0, borrowers, shortcuts);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
@@ -134,11 +143,15 @@ class TasksTest {
     }
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
-    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending, boolean shortcuts) {
+    private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
-        script.cluster.lost = packet -> !lending
-                && PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Borrowers;
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room
+                && switch (borrowers) {
+                    case NOBODY -> true;
+                    case ALL_BUT_THE_CLOCKS_NODE -> room.node() == script.machineOf("clock").node.number;
+                    case ALL -> false;
+                };
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
