@@ -24,9 +24,9 @@ public final class RatisSettings {
     private static final int MOST_EXTRA_MS = 2000;
 
     /** A full collection of a heap of up to this size is over within the least timeout. */
-    private static final int QUICK_HEAP_GIB = 4;
+    private static final int QUICK_HEAP_GIB = 6;
 
-    private static final int PAUSE_MS_PER_GIB = 150;
+    private static final int PAUSE_MS_PER_GIB = 200;
     private static final int MOST_PAUSE_MS = 3000;
 
     private RatisSettings() {}
