@@ -29,6 +29,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [enforcing-at-run-time](enforcing-at-run-time.md): hidden waits, foreign references and disguised overflows, and how deep a recursion may go.
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
 - [looking-for-faults-of-c2](looking-for-faults-of-c2.md): upstream's reports, a generator of hot methods, and what the rewrites cost.
+- [a-second-opinion](a-second-opinion.md): twins, spot checks, and the replay of one object.
 - [a-judge-without-c2](a-judge-without-c2.md): how `verify`, `reference` and a whole cluster do without the optimizing compiler.
 - [why-the-optimizing-compiler-stays](why-the-optimizing-compiler-stays.md): what it would cost to do without the compiler that has been wrong.
 
@@ -59,6 +60,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
+- [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
@@ -125,6 +127,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
 - [stubs-as-cursors](stubs-as-cursors.md): the sending side as it was built, what each change gained, and where the time goes now.
+- [fewer-batches](fewer-batches.md): fewer shards for a shuffle, and credit that travels in company.
+- [wide-merges](wide-merges.md): why a merge of 12,000 senders was five times as dear, and the sort that uses all of a node's cores.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.

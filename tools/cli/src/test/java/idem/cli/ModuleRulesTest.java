@@ -114,6 +114,7 @@ class ModuleRulesTest {
                         "LogBuffer",
                         "CheckProcess",
                         "CheckQueue",
+                        "ReplayProcess",
                         "Watchdog");
     }
 

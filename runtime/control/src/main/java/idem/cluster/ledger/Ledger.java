@@ -4,6 +4,7 @@ import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Fallback;
+import idem.engine.run.RunState;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -68,15 +70,13 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
-            case Entry.Restore restore -> restore(restore.run());
+            case Entry.Restore restore -> restore(restore.run(), restore.queued());
             case Entry.EndRecovery end ->
                 new Ledger(
                         next, end.era(), lastRun, end.unmarked() ? roster : roster.recover(next), runs, moved, pieces);
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
-            case Entry.Reissue reissue ->
-                new Ledger(
-                        next, era, lastRun, roster, QueueTransitions.reissue(runs, reissue.changes()), moved, pieces);
+            case Entry.Reissue reissue -> reissue(reissue.changes());
         };
     }
 
@@ -89,12 +89,11 @@ public record Ledger(
         return runs.stream().filter(run -> run.identity().equals(identity)).findAny();
     }
 
-    /** Returns the run that an earlier submission with this identity, or with the same key, has made. */
+    /** Returns the run that an earlier submission with this identity, with the same key or as the same run's twin has made. */
     public Optional<RunRecord> runFor(String identity, Origin origin) {
         return runWithIdentity(identity)
                 .or(() -> runs.stream()
-                        .filter(run ->
-                                run.origin().booking().hasKey(origin.booking().key()))
+                        .filter(run -> origin.booking().repeats(run.origin().booking()))
                         .findFirst());
     }
 
@@ -169,6 +168,10 @@ public record Ledger(
 
     /** Adds a run, or replaces the one with its number. */
     private Ledger with(RunRecord run) {
+        return with(roster).holding(run);
+    }
+
+    private Ledger holding(RunRecord run) {
         List<RunRecord> next = new ArrayList<>(runs);
         int place = placeOf(run.id());
         if (place < 0) {
@@ -176,7 +179,23 @@ public record Ledger(
         } else {
             next.set(place, run);
         }
-        return new Ledger(version + 1, era, Math.max(lastRun, run.id()), roster, next, moved, pieces);
+        return new Ledger(version, era, Math.max(lastRun, run.id()), roster, next, moved, pieces).alignedWith(run.id());
+    }
+
+    private Ledger alignedWith(long changedRun) {
+        return run(changedRun)
+                .flatMap(run -> Twins.consequenceOf(run, runs))
+                .map(this::holding)
+                .orElse(this);
+    }
+
+    private Ledger reissue(List<QueueTicket.Change> changes) {
+        var next =
+                new Ledger(version + 1, era, lastRun, roster, QueueTransitions.reissue(runs, changes), moved, pieces);
+        for (QueueTicket.Change change : changes) {
+            next = next.alignedWith(change.run());
+        }
+        return next;
     }
 
     /** Answers as {@link Collections#binarySearch} does. */
@@ -200,12 +219,15 @@ public record Ledger(
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */
-    private Ledger restore(RunListing found) {
+    private Ledger restore(RunListing found, @Nullable RunState queued) {
         long number =
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         return with(runWithIdentity(found.identity())
                 .map(known -> known.completedBy(found))
-                .orElseGet(() -> RunRecord.restored(number, found)));
+                .orElseGet(() -> queued == null || found.origin() == null
+                        ? RunRecord.restored(number, found)
+                        : RunRecord.submitted(
+                                number, new Entry.Submit(found.identity(), found.origin(), queued), false)));
     }
 
     private Ledger advance(Entry.Advance advance) {
@@ -213,7 +235,7 @@ public record Ledger(
         if (run == null) {
             return with(roster);
         }
-        return advancedTo(run.with(run.state().apply(advance.command())));
+        return advancedTo(run.after(advance.command()));
     }
 
     private Ledger take(Entry.Import change) {

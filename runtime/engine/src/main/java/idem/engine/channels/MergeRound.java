@@ -10,8 +10,8 @@ import java.util.Arrays;
  *
  * <p>A <em>round</em> takes the senders in order for as long as they start with runs of the same method and future. It follows
  * each one's runs across blocks and marks, and lowers a <em>bound</em> to where they end. The first other sender lowers it to
- * where that one stands. No sender can ever put anything else before the bound. All the requests up to it are copied end to end,
- * as <em>rows</em>, and sorted by {@link KeySort}.
+ * where that one stands. No sender can ever put anything else before the bound. All the requests up to it are copied out of
+ * their queues by {@link KeySort}.
  *
  * <p>Each sender that the tree names has a request in the round, unless that is cut down to fit in memory. Once those are a
  * fair share of all the senders, the rest are simply looked through. So a round costs what it serves, however many are quiet.
@@ -25,11 +25,13 @@ final class MergeRound {
     /** A later sender may lower the bound to just past the first request, so looking further could be work for nothing. */
     private static final int MOST_ENTRIES_FOLLOWED = 32;
 
-    /** With its header, an index of so many words still fits an array that is used again. */
-    private static final int MOST_POOLED_WORDS = BlockPool.LARGEST_WORDS - Blocks.ENTRIES - Entry.NAME_WORDS;
+    /** Each round visits every sender, so rounds are as large as memory allows. But one can't be interrupted, and this takes tens of ms. */
+    private static final int MOST_WORDS = 15 << 20;
 
     private final Blocks blocks;
     private final long mostWords;
+    private final int threads;
+    private final RequestSpans spans;
     private final EntryWalk walk = new EntryWalk();
 
     /** What each of the round's runs starts with, and what follows from that. */
@@ -48,9 +50,11 @@ final class MergeRound {
     /** Whether the round looked through all the senders, after which the tree is built again. */
     private boolean swept;
 
-    MergeRound(Blocks blocks, long queueBudgetWords) {
+    MergeRound(Blocks blocks, long queueBudgetWords, int threads) {
+        this.threads = threads;
+        spans = new RequestSpans(blocks);
         this.blocks = blocks;
-        mostWords = Math.clamp(queueBudgetWords, 1, MOST_POOLED_WORDS);
+        mostWords = Math.clamp(queueBudgetWords, 1, MOST_WORDS);
     }
 
     /** Moves a round to an empty inbox. The tree's {@code first} must start with a run. */
@@ -64,26 +68,17 @@ final class MergeRound {
         long least = tree.winnerUpTo(tree.farthest());
         long leastKey = tree.keyOf(least);
         int rowWords = cutToFit(tree, least, join(tree, least));
+        long greatestKey = findSpans(tree);
         walk.finish();
-        BlockPool pool = BlockPool.ofThisThread();
-        int[] rows = pool.take(rowWords);
-        long greatestKey = collect(tree, rows);
-
         int requests = rowWords / stride;
         long index = newIndex(requests);
         if (future != null) {
             blocks.mention(index, future);
         }
-        var sort = new KeySort(
-                new KeySort.Rows(rows, requests, stride, longKey, leastKey, greatestKey),
-                blocks.array(index),
-                Blocks.first(index) + Entry.framing(header),
-                pool);
-        for (int i = 0, row = 0; i < joined; row += sizes[i++]) {
-            // Only a wired object can be one of several senders, and its id is an int.
-            sort.deal(row, row + sizes[i], (int) tree.inboxes[ranks[i]].sender);
-        }
-        sort.finish();
+        var keys = new KeySort.Keys(stride, longKey, leastKey, greatestKey);
+        int[] rows = new KeySort(spans, keys, blocks.array(index), Blocks.first(index) + Entry.framing(header), threads)
+                .run(BlockPool.ofThisThread());
+        removeRequests(tree);
         into.takeSorted(index, requests * KeySort.ENTRY_WORDS, rows, rowWords);
     }
 
@@ -119,6 +114,7 @@ final class MergeRound {
         swept = true;
         long bound = boundSoFar;
         for (int rank = 0; rank < tree.inboxes.length; rank++) {
+            tree.prefetchFrom(rank);
             long entrant = tree.refresh(rank);
             if (entrant <= bound) {
                 bound = startsAlike(tree.inboxes[rank]) ? enlist(tree, rank, bound) : entrant;
@@ -217,15 +213,40 @@ final class MergeRound {
         return tree.entrant(Entry.keyAt(walk.words, request, longKey), rank);
     }
 
-    /** Moves the round's requests into {@code rows} and its senders back into the tree, and returns the greatest key. */
-    private long collect(MergeTree tree, int[] rows) {
-        long greatestKey = Long.MIN_VALUE;
-        for (int i = 0, row = 0; i < joined; row += sizes[i++]) {
-            Inbox inbox = tree.inboxes[ranks[i]];
+    /** Lists where the round's requests lie, and returns the greatest key. */
+    private long findSpans(MergeTree tree) {
+        spans.clear();
+        long greatest = 0;
+        for (int i = 0; i < joined; i++) {
             if (sizes[i] > 0) {
-                move(tree, inbox, rows, row, row + sizes[i]);
-                inbox.lastKey = Entry.keyAt(rows, row + sizes[i] - stride, longKey);
-                greatestKey = Math.max(greatestKey, inbox.lastKey);
+                findSpans(inboxOf(tree, i), sizes[i]);
+                greatest = Math.max(greatest, lastEntrants[i]);
+            }
+        }
+        return tree.keyOf(greatest);
+    }
+
+    private void findSpans(Inbox inbox, int words) {
+        int left = words;
+        walk.start(inbox);
+        do {
+            if (Entry.isRun(walk.words[walk.at])) {
+                int payload = Entry.payload(walk.words, walk.at);
+                int length = Math.min(left, walk.end - payload);
+                // Only a wired object can be one of several senders, and its id is an int.
+                spans.add(walk.block, payload, length, (int) inbox.sender);
+                left -= length;
+            }
+        } while (left > 0 && walk.advance(inbox));
+    }
+
+    /** Takes the round's requests from their queues, and puts its senders back into the tree. */
+    private void removeRequests(MergeTree tree) {
+        for (int i = 0; i < joined; i++) {
+            if (sizes[i] > 0) {
+                Inbox inbox = inboxOf(tree, i);
+                remove(tree, inbox, sizes[i]);
+                inbox.lastKey = tree.keyOf(lastEntrants[i]);
             }
             if (swept) {
                 var _ = tree.refresh(ranks[i]);
@@ -236,23 +257,28 @@ final class MergeRound {
         if (swept) {
             tree.replayAll();
         }
-        return greatestKey;
     }
 
-    private void move(MergeTree tree, Inbox inbox, int[] rows, int from, int to) {
-        for (int row = from; ; ) {
+    private void remove(MergeTree tree, Inbox inbox, int words) {
+        for (int left = words; ; ) {
             var _ = inbox.futureOfRun();
-            int[] words = inbox.array();
-            int payload = Entry.payload(words, inbox.at);
-            int length = Math.min(to - row, Entry.end(words, inbox.at) - payload);
-            System.arraycopy(words, payload, rows, row, length);
+            int[] entries = inbox.array();
+            int length = Math.min(left, Entry.end(entries, inbox.at) - Entry.payload(entries, inbox.at));
             inbox.removeFromRun(length / stride);
-            row += length;
-            if (row == to) {
+            left -= length;
+            if (left == 0) {
                 return;
             }
             var _ = inbox.nextKey(tree.protocol);
         }
+    }
+
+    /** Returns the inbox of one of the round's senders, for a caller that goes through them in order. */
+    private Inbox inboxOf(MergeTree tree, int sender) {
+        if (swept) {
+            tree.prefetchFrom(ranks[sender]);
+        }
+        return tree.inboxes[ranks[sender]];
     }
 
     /** Returns a block with a run of so many entries of an index, which are still to be filled in. */

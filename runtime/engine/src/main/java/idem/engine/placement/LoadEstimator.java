@@ -1,7 +1,7 @@
 package idem.engine.placement;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,7 @@ import java.util.Map;
  * Work comes in bursts, so weights have a long memory. But what one of a shard's steps costs is steady, so a node whose
  * steps cost more than they did has slowed down, and that shows at once. Only the product of weight and slowness can be
  * seen, so the two could drift apart without limit. To anchor them, a slowness that lasts passes into the weights.
+ * That hides a node that was always slow, which {@link Stragglers} finds.
  */
 final class LoadEstimator {
     private static final double WEIGHT_MEMORY_NS = 20e9;
@@ -32,6 +33,9 @@ final class LoadEstimator {
 
     private static final double MOST_LASTING_SLOWNESS = 16;
 
+    /** Leaves a straggler only the shards that no other node has room for. */
+    private static final double STRAGGLER_SLOWNESS = 1000;
+
     /** A node that has just come has compiled nothing, so it gets little work until it shows what it can do. */
     private static final double COLD_SLOWNESS = 2;
 
@@ -40,13 +44,20 @@ final class LoadEstimator {
 
     private final History[] histories;
     private final Map<Integer, Double> slownessByNode = new HashMap<>();
+    private final Stragglers stragglers = new Stragglers();
     private double pace;
     private double lendableCores;
     /** The part of the pace that does not go on taking in packets. */
     private double servingPace;
 
     /** What one node reported at one time. */
-    record Sample(int node, List<ShardLoad> loads) {}
+    record Sample(int node, List<ShardLoad> loads) {
+        double cores() {
+            return loads.stream()
+                    .mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs())
+                    .sum();
+        }
+    }
 
     /** Sums that fade. {@code progress} is the run's pace over the same times. */
     private static final class History {
@@ -85,6 +96,14 @@ final class LoadEstimator {
     }
 
     double slownessOf(int node) {
+        return isStraggler(node) ? STRAGGLER_SLOWNESS : recentSlownessOf(node);
+    }
+
+    boolean isStraggler(int node) {
+        return stragglers.contains(node);
+    }
+
+    private double recentSlownessOf(int node) {
         return slownessByNode.getOrDefault(node, COLD_SLOWNESS);
     }
 
@@ -95,6 +114,7 @@ final class LoadEstimator {
 
     /** Takes the samples of {@code elapsedNs}, from enough nodes to compare them. */
     void measure(List<Sample> samples, long elapsedNs) {
+        stragglers.measure(samples, elapsedNs);
         Map<Integer, Double> seen = slownessIn(samples);
         for (Sample sample : samples) {
             // A node without work shows nothing, and would never get any again if it stayed slow.
@@ -102,12 +122,13 @@ final class LoadEstimator {
             double memoryNs = SLOWNESS_MEMORY_NS
                     * (seen.containsKey(sample.node)
                             ? 1
-                            : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
-            double target =
-                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
+                            : MOST_SLOWNESS * Math.pow(excess(recentSlownessOf(sample.node)), 4));
+            double target = Math.min(
+                    seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, recentSlownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
-            slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+            slownessByNode.put(
+                    sample.node, target + (recentSlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
         double receivingNs = 0;
@@ -139,6 +160,11 @@ final class LoadEstimator {
         }
     }
 
+    /** Returns 1 if there are no values. */
+    static double median(Collection<Double> values) {
+        return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(1.0);
+    }
+
     /** Returns the factor by which a slowness is beyond what a change in the shards' own work could explain. */
     private static double excess(double slowness) {
         return Math.max(1, slowness / MOST_SLOWNESS);
@@ -147,10 +173,9 @@ final class LoadEstimator {
     private Map<Integer, Double> slownessIn(List<Sample> samples) {
         Map<Integer, Double> seen = new HashMap<>();
         for (Sample sample : samples) {
-            double used = 0;
+            double used = sample.cores();
             double usual = 0;
             for (ShardLoad load : sample.loads) {
-                used += (double) load.busyNs() / (double) load.elapsedNs();
                 usual += histories[load.shard()].usualNs(load) / (double) load.elapsedNs();
             }
             if (used >= LEAST_EVIDENCE && usual > 0) {
@@ -158,10 +183,8 @@ final class LoadEstimator {
             }
         }
         // Whatever changed everywhere, such as code being compiled, is no node's doing.
-        List<Double> sorted = new ArrayList<>(seen.values());
-        sorted.sort(null);
-        seen.replaceAll((_, slowness) ->
-                Math.clamp(slowness / sorted.get(sorted.size() / 2), 1 / MOST_SLOWNESS, MOST_LASTING_SLOWNESS));
+        double common = median(seen.values());
+        seen.replaceAll((_, slowness) -> Math.clamp(slowness / common, 1 / MOST_SLOWNESS, MOST_LASTING_SLOWNESS));
         return seen;
     }
 }

@@ -3,6 +3,7 @@ package idem.engine.protocol;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
+import idem.engine.replay.Verdict;
 import idem.engine.run.Progress;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
@@ -85,6 +86,12 @@ public sealed interface Report {
 
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
     record Ended(int shard, int[] ids, Outcome part) implements Report {}
+
+    /** The same with only the histories, of a shard that may go on. That of an object in the middle of a request has the hash 0. */
+    record Histories(Ended soFar, List<TurnEnd> turns) implements Report {}
+
+    /** The host has replayed a sample of the {@code source}'s, which took that node {@code overheadNs} to record. It is sent only once. */
+    record Replayed(long check, int source, long overheadNs, Verdict verdict) implements Report {}
 
     /**
      * Goes with a status, unless it would be empty.
