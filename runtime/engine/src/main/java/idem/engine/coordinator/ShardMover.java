@@ -45,6 +45,9 @@ final class ShardMover {
         if (status.canLend() && status.borrowers() != borrowers.digest()) {
             network.toHost(node, borrowers.toPacket());
         }
+        if (status.crowded()) {
+            now.rebalancer().hearOfFault(nanoClock.getAsLong());
+        }
         now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()
                 .map(ShardLoad::shard)

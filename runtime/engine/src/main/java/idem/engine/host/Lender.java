@@ -73,7 +73,7 @@ final class Lender {
     /** Each shard gives the same part of what it has, so that they all stay as far ahead as each other. */
     void lend(Direction.Room room, Collection<ShardRunner> runners) {
         long ns = backlog.excessOver(room.waitingNs(), room.spareCores());
-        if (ns == 0) {
+        if (ns == 0 || !borrowers.contains(room.node())) {
             return;
         }
         backlog = backlog.without(ns);

@@ -60,6 +60,7 @@ public final class Rebalancer {
     private final long[] waitingBytes;
     private final double[] stallSeconds;
     private final Map<Integer, Long> roomBytesByNode = new HashMap<>();
+    private final Map<Integer, Double> taskCoresByNode = new HashMap<>();
     private final List<LoadEstimator.Sample> unmeasured = new ArrayList<>();
 
     /** The nodes that have run some of the shards, and so have compiled the program. */
@@ -93,6 +94,11 @@ public final class Rebalancer {
         shards.forEach(load -> stallSeconds[load.shard()] = (double) load.moveStallNs() / 1e9);
         if (!shards.isEmpty()) {
             warm.set(node);
+            taskCoresByNode.put(
+                    node,
+                    shards.stream()
+                            .mapToDouble(load -> (double) load.lendableNs() / (double) load.elapsedNs())
+                            .sum());
         }
 
         unmeasured.add(new LoadEstimator.Sample(node, shards));
@@ -112,7 +118,7 @@ public final class Rebalancer {
         System.arraycopy(bytesByShard, 0, waitingBytes, 0, waitingBytes.length);
     }
 
-    /** Hears that a node has been suspected, or has returned. The stall that goes with that is no reason to gather. */
+    /** Hears that a node has been suspected, has returned, or waits for a commit. The stall that goes with that is no reason to gather. */
     public void hearOfFault(long nowNs) {
         settledNs = nowNs + UNSETTLED_NS;
     }
@@ -207,7 +213,7 @@ public final class Rebalancer {
         waitSeconds = (sized || isGathered(owners))
                         && !outgrewNode
                         && couldGather(new Assignment(forecast.withoutPackets()), willing)
-                ? nextWait(now, nowNs)
+                ? nextWait(now, willing, nowNs)
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
         PlacementProblem relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
@@ -287,10 +293,14 @@ public final class Rebalancer {
     }
 
     /** For as long as even the busiest node is idle, the run is taken to be waiting for the batches that cross. */
-    private double nextWait(Assignment now, long nowNs) {
+    private double nextWait(Assignment now, List<Member> members, long nowNs) {
         double wait = WAIT_KEPT_PER_ROUND * waitSeconds;
         if (now.crossing() > 0) {
-            double idle = Math.max(0, 1 - now.peak());
+            // Tasks count as spread over all nodes, but a node that has more than its share of them is not waiting.
+            double inTasks = members.stream()
+                    .mapToDouble(member -> taskCoresByNode.getOrDefault(member.node(), 0.0) / member.cores())
+                    .reduce(0, Math::max);
+            double idle = Math.max(0, 1 - Math.max(now.peak(), inTasks));
             wait = Math.clamp(wait, (idle - WAITING_DOUBT) / now.crossing(), (idle + WAITING_DOUBT) / now.crossing());
         }
         return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
