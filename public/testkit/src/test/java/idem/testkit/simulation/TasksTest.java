@@ -34,21 +34,28 @@ class TasksTest {
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
-    /** Who may borrow the worker's tasks. */
-    private enum Borrowers {
-        NOBODY,
-        ALL_BUT_THE_CLOCKS_NODE,
-        ALL
-    }
-
     @ParameterizedTest
-    @CsvSource({"true, false", "false, false", "false, true"})
+    @CsvSource({"false, false", "false, true"})
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
         Loss inStep = timeLostToAStall(0, lending, shortcuts);
         Loss ahead = timeLostToAStall(STEPS / 2, lending, shortcuts);
         assertThat(Math.min(inStep.medianNs(), inStep.lastNs())).isGreaterThan(SECOND / 2);
         assertThat(ahead.medianNs()).as(LOST).isLessThan(inStep.medianNs() / 4);
         assertThat(ahead.lastNs()).as(LOST).isLessThan(inStep.lastNs() / 4);
+    }
+
+    /**
+     * The node that stalls does a third of the tasks, so a third of the stall is lost however far the others work ahead. If they
+     * did not, the whole stall would be, and lending would no longer make up for it twice over.
+     */
+    @Test
+    void soDoesOneThatLends() {
+        long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, true, false);
+        long[] calmNs = timesOfLastResults(STEPS / 2, 0, true, false);
+        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, false, false);
+        assertThat(stalledNs[LAST_STEPS - 1] - calmNs[LAST_STEPS - 1]).as(LOST).isLessThan(STALL_NS / 3);
+        assertThat(stalledNs[LAST_STEPS / 2]).as(LOST).isLessThan(aloneNs[LAST_STEPS / 2] - STALL_NS);
+        assertThat(stalledNs[LAST_STEPS - 1]).as(LOST).isLessThan(aloneNs[LAST_STEPS - 1] - STALL_NS);
     }
 
     @Test
@@ -126,16 +133,14 @@ class TasksTest {
     }
 
     private static void assertLendingDoesNotSlowIt(boolean shortcuts) {
-        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, shortcuts);
-        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.NOBODY, shortcuts);
+        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true, shortcuts);
+        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false, shortcuts);
         assertThat(withNs[LAST_STEPS - 1]).as(LOST).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
     }
 
-    /** If the node that stalls did its third of the tasks, a third of the stall would be lost however far the others worked ahead. */
     private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts) {
-        Borrowers borrowers = lending ? Borrowers.ALL_BUT_THE_CLOCKS_NODE : Borrowers.NOBODY;
-        long[] stalledNs = timesOfLastResults(lag, STALL_NS, borrowers, shortcuts);
-        long[] calmNs = timesOfLastResults(lag, 0, borrowers, shortcuts);
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending, shortcuts);
+        long[] calmNs = timesOfLastResults(lag, 0, lending, shortcuts);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
@@ -143,15 +148,11 @@ class TasksTest {
     }
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
-    private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
+    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending, boolean shortcuts) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
-        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room
-                && switch (borrowers) {
-                    case NOBODY -> true;
-                    case ALL_BUT_THE_CLOCKS_NODE -> room.node() == script.machineOf("clock").node.number;
-                    case ALL -> false;
-                };
+        script.cluster.lost = packet -> !lending
+                && PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room;
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);

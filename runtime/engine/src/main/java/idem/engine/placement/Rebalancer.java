@@ -60,7 +60,6 @@ public final class Rebalancer {
     private final long[] waitingBytes;
     private final double[] stallSeconds;
     private final Map<Integer, Long> roomBytesByNode = new HashMap<>();
-    private final Map<Integer, Double> taskCoresByNode = new HashMap<>();
     private final List<LoadEstimator.Sample> unmeasured = new ArrayList<>();
 
     /** The nodes that have run some of the shards, and so have compiled the program. */
@@ -94,11 +93,6 @@ public final class Rebalancer {
         shards.forEach(load -> stallSeconds[load.shard()] = (double) load.moveStallNs() / 1e9);
         if (!shards.isEmpty()) {
             warm.set(node);
-            taskCoresByNode.put(
-                    node,
-                    shards.stream()
-                            .mapToDouble(load -> (double) load.lendableNs() / (double) load.elapsedNs())
-                            .sum());
         }
 
         unmeasured.add(new LoadEstimator.Sample(node, shards));
@@ -213,7 +207,7 @@ public final class Rebalancer {
         waitSeconds = (sized || isGathered(owners))
                         && !outgrewNode
                         && couldGather(new Assignment(forecast.withoutPackets()), willing)
-                ? nextWait(now, willing, nowNs)
+                ? nextWait(now, nowNs)
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
         PlacementProblem relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
@@ -293,14 +287,10 @@ public final class Rebalancer {
     }
 
     /** For as long as even the busiest node is idle, the run is taken to be waiting for the batches that cross. */
-    private double nextWait(Assignment now, List<Member> members, long nowNs) {
+    private double nextWait(Assignment now, long nowNs) {
         double wait = WAIT_KEPT_PER_ROUND * waitSeconds;
         if (now.crossing() > 0) {
-            // Tasks count as spread over all nodes, but a node that has more than its share of them is not waiting.
-            double inTasks = members.stream()
-                    .mapToDouble(member -> taskCoresByNode.getOrDefault(member.node(), 0.0) / member.cores())
-                    .reduce(0, Math::max);
-            double idle = Math.max(0, 1 - Math.max(now.peak(), inTasks));
+            double idle = Math.max(0, 1 - now.peak());
             wait = Math.clamp(wait, (idle - WAITING_DOUBT) / now.crossing(), (idle + WAITING_DOUBT) / now.crossing());
         }
         return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
