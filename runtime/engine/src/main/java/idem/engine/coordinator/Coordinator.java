@@ -8,7 +8,6 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
-import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
@@ -160,7 +159,9 @@ public final class Coordinator {
         ExecutionState course = state.course();
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
-            int previous = known == null ? course.epoch() : known.epoch().number();
+            int previous = known == null
+                    ? course.epoch()
+                    : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
@@ -181,13 +182,16 @@ public final class Coordinator {
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
             }
-            broadcaster.announce(views, previous, checkpointWanted);
+            // Hosts can do nothing for a run without owners, and their answers would hold up the view that they need.
+            if (known.isPlaced()) {
+                broadcaster.announce(views, previous, checkpointWanted);
+            }
         }
         if (spotChecks != null && !course.ended()) {
             spotChecks.advance(known.epoch().owners(), nanoClock.getAsLong());
         }
         decide(known);
-        mover.lendTasks(known);
+        mover.chooseBorrowers(known);
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -276,12 +280,11 @@ public final class Coordinator {
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
-        } else if (now.epoch().owners().contains(Owner.NOBODY.node())) {
+        } else if (!now.isPlaced()) {
             mover.start(now);
         } else if (lost) {
-            long nowNs = nanoClock.getAsLong();
-            scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
+            scheduler.lost(nanoClock.getAsLong());
+            mover.recover(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {

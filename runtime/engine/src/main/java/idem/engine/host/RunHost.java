@@ -53,6 +53,8 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final BlobRef plan;
     private final Network network;
+    private final int cores;
+    private final Lender lender;
     private final Borrower borrower;
     private final UnreachablePeers unreachablePeers;
     private final Contention contention;
@@ -116,6 +118,8 @@ public final class RunHost implements AutoCloseable {
         var runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, nanoClock);
+        cores = settings.cores();
+        lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
         contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
@@ -228,6 +232,7 @@ public final class RunHost implements AutoCloseable {
         spotChecker.tick();
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
+        lender.tick(taskBacklog());
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         boolean full = backlog.isFull();
@@ -353,7 +358,12 @@ public final class RunHost implements AutoCloseable {
                                 index,
                                 shard -> network.toCoordinator(
                                         shard.historiesSoFar(asked).toPacket())));
-            case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
+            case Direction.Borrowers named -> {
+                lender.see(named);
+                reporter.see(named);
+            }
+            case Direction.AskForRoom(int asker) -> offerRoom(asker);
+            case Direction.Room room -> lender.lend(room, runners.all());
             case Direction.Successors named ->
                 named.successions()
                         .forEach(each ->
@@ -390,8 +400,24 @@ public final class RunHost implements AutoCloseable {
                 var _ = world.thenAccept(
                         surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
             }
-            case TaskLoan.Back back -> runners.tell(back.shard(), shard -> shard.takeBack(back));
+            case TaskLoan.Back back -> takeBack(fromNode, back);
         }
+    }
+
+    private synchronized void takeBack(int fromNode, TaskLoan.Back back) {
+        runners.tell(back.shard(), shard -> shard.takeBack(back));
+        lender.hearOfResults(fromNode);
+    }
+
+    private void offerRoom(int asker) {
+        if (borrower.hasRoom(cores)) {
+            TaskBacklog own = taskBacklog();
+            network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
+        }
+    }
+
+    private TaskBacklog taskBacklog() {
+        return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - reporter.busyCores());
     }
 
     private void see(Direction.View view) {
@@ -404,7 +430,7 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                network.dedicate(view.dedicated());
+                network.dedicate(view.spared());
                 adopter.adopt(view);
                 if (logsTurns) {
                     runners.tellAll(Shard::logTurns);
@@ -439,7 +465,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void report() {
-        reporter.report(runners.all(), borrower.owedNs(), isCrowded(), unreachablePeers.unreachable());
+        reporter.report(runners.all(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
         if (declinedEpoch == ownership.standing().checkpointEpoch()) {
             network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());

@@ -1,7 +1,6 @@
 package idem.engine.protocol;
 
 import idem.engine.checkpoint.Layer;
-import idem.engine.placement.Lending;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import idem.engine.wire.PacketKind;
@@ -24,7 +23,7 @@ public sealed interface Direction {
      * @param shortHanded whether some nodes are away, so that those may be more than the host has room for
      * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
-     * @param dedicated the nodes that are kept for the run's heaviest hubs
+     * @param spared the nodes that are kept for the run's heaviest hubs, or are too slow for it to wait for
      */
     record View(
             int since,
@@ -34,7 +33,7 @@ public sealed interface Direction {
             boolean shortHanded,
             List<BlobRef> packs,
             Retention retention,
-            List<Integer> dedicated)
+            List<Integer> spared)
             implements Direction {}
 
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
@@ -67,8 +66,25 @@ public sealed interface Direction {
     /** From one shard to the next that can answer it. */
     record Inquire(int shard, DeadlockProbe inquiry) implements Direction {}
 
-    /** The host has more tasks waiting than others do. */
-    record Lend(List<Lending.Share> shares) implements Direction {}
+    /** The nodes that the host may lend tasks to. */
+    record Borrowers(List<Integer> nodes) implements Direction {
+        public static final Borrowers NONE = new Borrowers(List.of());
+
+        /** Returns what a host reports to show that it knows these. */
+        public int digest() {
+            return nodes.hashCode();
+        }
+    }
+
+    /** The host on {@code node} has tasks to lend. One that can take none does not answer. */
+    record AskForRoom(int node) implements Direction {}
+
+    /** The host on {@code node} would borrow tasks. It has so much of them waiting, and so many cores left for them. */
+    record Room(int node, long waitingNs, int spareMillicores) implements Direction {
+        public double spareCores() {
+            return spareMillicores / 1e3;
+        }
+    }
 
     /** The results of a shard are saved, up to and including the one named. */
     record Saved(int shard, int incarnation, String last) implements Direction {}

@@ -2,12 +2,12 @@ package idem.engine.tasks;
 
 /** What a shard's tasks have lately cost, and so whether they are worth sending elsewhere. */
 final class TaskCosts {
-    private static final int TASKS_REMEMBERED = 64;
+    private static final int TASKS_REMEMBERED = 512;
 
-    /** Several times what it costs both ends to send a task, and each of its words. */
+    /** A little more than it costs both ends to send a task, and each of its words. */
     private static final long LEAST_TASK_NS = 20_000;
 
-    private static final long LEAST_NS_PER_WORD = 500;
+    private static final long LEAST_NS_PER_WORD = 150;
 
     private int seen;
     private double meanNs;

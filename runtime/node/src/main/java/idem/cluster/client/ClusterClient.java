@@ -26,6 +26,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -40,6 +41,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -76,6 +78,7 @@ public final class ClusterClient implements AutoCloseable {
     private final Calls calls;
     private final LeaderClient line;
     private final BlobClient blobs;
+    private final EarlyUploads earlyUploads;
     private final Duration patience;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
     private volatile int expectedCores;
@@ -86,6 +89,7 @@ public final class ClusterClient implements AutoCloseable {
         this.calls = new Calls(transport);
         this.line = new LeaderClient(config, calls, transport.loop(), patience);
         this.blobs = new BlobClient(transport, line.directory());
+        this.earlyUploads = new EarlyUploads(blobs);
         this.patience = patience;
     }
 
@@ -133,13 +137,18 @@ public final class ClusterClient implements AutoCloseable {
         return line.status();
     }
 
-    /** Finds the leader, and has it begin to check a program's code as soon as that is known. It only saves time. */
-    public void sendAhead(CompletableFuture<Originals> code) {
+    /**
+     * Finds the leader, and has it begin to check a program's code as soon as that is known. Then it stores the {@code files} that the
+     * wiring hands to objects, as they come, until this client's first submission begins. It only saves time.
+     */
+    public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files)
+            throws InterruptedException {
         status();
         byte[] originals = SecondCheck.encode(code.join());
         if (originals.length <= Request.BeginCheck.MOST_BYTES) {
             line.tell(new Request.BeginCheck(originals));
         }
+        earlyUploads.storeUntilTaken(files);
     }
 
     /** Waits until at least {@code count} nodes are live. */
@@ -192,7 +201,9 @@ public final class ClusterClient implements AutoCloseable {
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
         int[] cores = coresByNode();
-        try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
+        try (Uploads uploads = earlyUploads.take()) {
+            uploads.input().onProgress(onProgress);
+            uploads.input().add(program.input());
             return submit(
                     identity,
                     program,
@@ -452,6 +463,7 @@ public final class ClusterClient implements AutoCloseable {
 
     @Override
     public void close() {
+        earlyUploads.giveUp().ifPresent(hashes -> line.tell(new Request.GiveUp(hashes)));
         blobs.close();
         transport.close();
     }

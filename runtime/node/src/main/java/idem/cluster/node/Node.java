@@ -187,7 +187,7 @@ public final class Node implements AutoCloseable {
                 workers.suspects(),
                 System::nanoTime);
         checks = new CheckQueue(settings.ownsProcess());
-        warmUp = new WarmUp(settings.config(), member, this::newHost);
+        warmUp = new WarmUp(settings, member, checks, this::newHost);
 
         transport.addListener(machine);
         member.membership().alsoSeekAt(machine.notes.knownNodes());
@@ -255,7 +255,7 @@ public final class Node implements AutoCloseable {
         data.close();
     }
 
-    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache cache) {
         RunWorkers share = workers.share();
         Consumer<LogMessage> log = logs.sinkOf(run);
         NodeInput.Session files = input.open(blobs);
@@ -268,7 +268,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> programs.load(code, log, files::readerOf));
+                code -> cache.load(code, log, files::readerOf));
         SpillFolder.Session spilled = spills.open();
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> reasonToRestart = why);
@@ -416,7 +416,7 @@ public final class Node implements AutoCloseable {
         @Override
         public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
             warmUp.close();
-            Hosted hosted = newHost(run, node, plan, network, blobs);
+            Hosted hosted = newHost(run, node, plan, network, blobs, programs);
             hosted.host().useReplayer(replays);
             return hosted;
         }
