@@ -279,9 +279,9 @@ final class ScalarCode {
     }
 
     private void isInstance(String type, Node object) {
-        owner.pushClass(type);
         load(object);
-        code.visitMethodInsn(Opcodes.INVOKEVIRTUAL, "java/lang/Class", "isInstance", "(Ljava/lang/Object;)Z", false);
+        owner.pushClass(type);
+        owner.invokeStatic(Subroutines.class, "isInstance", "(Ljava/lang/Object;Ljava/lang/Class;)Z");
     }
 
     private void jumpIfOutside(Node index, Node length, Label outside) {

@@ -29,6 +29,11 @@ final class Subroutines {
         return object != null && object.getClass() == type;
     }
 
+    /** With {@link Class#isInstance}, C2 guesses the object's class wrongly, and compiles the kernel again for each such test. */
+    static boolean isInstance(@Nullable Object object, Class<?> type) {
+        return object != null && type.isAssignableFrom(object.getClass());
+    }
+
     static long addLongs(long start, long[] words, int column, int count) {
         long sum = start;
         for (int term = 0; term < count; term++) {

@@ -14,7 +14,7 @@ final class Processor {
     static final boolean HAS_USUAL_AVX512 = FLAGS.containsAll(List.of("avx512dq", "avx512vl"));
 
     /**
-     * AMD's Zen, which brought the instruction {@code clzero}, multiplies subnormals at full speed. Intel's processors take
+     * AMD's Zen, which brought the instruction {@code clzero}, takes subnormals at full speed in a fused product. Intel's processors take
      * over a hundred cycles. Results are the same either way, and tests set the property to run both kinds of code.
      */
     static final boolean HAS_FAST_SUBNORMALS = Boolean.parseBoolean(

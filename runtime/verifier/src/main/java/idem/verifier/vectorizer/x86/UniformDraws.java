@@ -4,7 +4,6 @@ import static idem.verifier.vectorizer.ir.Operation.ADD;
 import static idem.verifier.vectorizer.ir.Operation.LONG_TO_DOUBLE;
 import static idem.verifier.vectorizer.ir.Operation.MULTIPLY;
 import static idem.verifier.vectorizer.ir.Operation.SHIFT_RIGHT_UNSIGNED;
-import static idem.verifier.vectorizer.x86.Opcode.VMULPD;
 import static idem.verifier.vectorizer.x86.Opcode.VPOR;
 import static idem.verifier.vectorizer.x86.Opcode.VSUBPD;
 
@@ -27,20 +26,21 @@ record UniformDraws(Routine code, Stage stage, Function<Node, Vector> values) {
     /** {@return a node's value, if it is such a draw or sum} That leaves the values of some earlier nodes unused. */
     Optional<Vector> compute(Node node) {
         if (isDraw(node)) {
-            return Optional.of(code.binary(VMULPD, unscaled(node), scale()));
+            // Zen 5 is quick with subnormals in a fused product, but not in a plain one.
+            return Optional.of(sumOf(node, code.doubleConstant(0)));
         }
         for (int side = 0; side < 2 && node.is(ADD); side++) {
             Node term = node.operand(side);
             if (isBeside(term, node) && isDraw(term)) {
-                return Optional.of(new VectorArithmetic(code)
-                        .multiplyAdd(unscaled(term), scale(), values.apply(node.operand(1 - side))));
+                return Optional.of(sumOf(term, values.apply(node.operand(1 - side))));
             }
         }
         return Optional.empty();
     }
 
-    private Vector scale() {
-        return code.doubleConstant(Processor.HAS_FAST_SUBNORMALS ? SCALE / Double.MIN_VALUE : SCALE);
+    private Vector sumOf(Node draw, Vector addend) {
+        Vector scale = code.doubleConstant(Processor.HAS_FAST_SUBNORMALS ? SCALE / Double.MIN_VALUE : SCALE);
+        return new VectorArithmetic(code).multiplyAdd(unscaled(draw), scale, addend);
     }
 
     private Vector unscaled(Node draw) {
