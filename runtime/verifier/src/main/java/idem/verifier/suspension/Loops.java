@@ -26,10 +26,10 @@ import org.objectweb.asm.tree.VarInsnNode;
  * its target, except in an innermost loop of this shape with only brief instructions in it:
  *
  * <pre>
- * head: if (i &gt;= anything) goto out;  ...no other change to i...  i++;  goto head;
+ * head: if (anything) goto out;  ...no other change to i...  i++;  goto head;
  * </pre>
  *
- * or its mirror image, with any step. A poll in each of its turns would cost more than the turn, so its {@link Counter}
+ * with any step. A poll in each of its turns would cost more than the turn, so its {@link Counter}
  * chooses a few.
  */
 final class Loops {
@@ -82,7 +82,7 @@ final class Loops {
     Checks checks(Predicate<AbstractInsnNode> brief) {
         var checks = new Checks(new HashSet<>(), new HashMap<>());
         for (BackEdge edge : edges) {
-            if (isInnermost(edge) && isCounted(edge, brief)) {
+            if (isInnermost(edge) && isStepped(edge, brief)) {
                 // The JIT knows a counted loop by the test at its head, so this poll is in front of the jump back.
                 AbstractInsnNode back = code.get(edge.from());
                 var step = (IincInsnNode) back.getPrevious();
@@ -93,6 +93,15 @@ final class Loops {
             }
         }
         return checks;
+    }
+
+    /** {@return whether a loop begins by comparing with a bound the counter that it ends by stepping} */
+    boolean isCounted(JumpInsnNode back) {
+        return back.getPrevious() instanceof IincInsnNode step
+                && Instructions.executable(back.label) instanceof VarInsnNode counter
+                && counter.getOpcode() == Opcodes.ILOAD
+                && counter.var == step.var
+                && hasExit(counter, step.incr, new BackEdge(code.indexOf(back), code.indexOf(back.label)));
     }
 
     /** {@return those that close a loop} The guard of a handler jumps back too, but only once. */
@@ -156,14 +165,10 @@ final class Loops {
                 .allMatch(other -> other.equals(loop) || other.from() < loop.to() || other.from() > loop.from());
     }
 
-    private boolean isCounted(BackEdge loop, Predicate<AbstractInsnNode> brief) {
+    private boolean isStepped(BackEdge loop, Predicate<AbstractInsnNode> brief) {
         AbstractInsnNode back = code.get(loop.from());
         // A label between the step and the jump would let some path skip the step.
-        if (back.getOpcode() != Opcodes.GOTO
-                || !(back.getPrevious() instanceof IincInsnNode step)
-                || !(Instructions.executable(code.get(loop.to())) instanceof VarInsnNode counter)
-                || counter.getOpcode() != Opcodes.ILOAD
-                || counter.var != step.var) {
+        if (back.getOpcode() != Opcodes.GOTO || !(back.getPrevious() instanceof IincInsnNode step) || step.incr == 0) {
             return false;
         }
         for (int at = loop.to(); at < loop.from() - 1; at++) {
@@ -171,7 +176,11 @@ final class Loops {
                 return false;
             }
         }
-        return hasExit(counter, step.incr, loop);
+        AbstractInsnNode first = code.get(loop.to());
+        while (!(first instanceof JumpInsnNode test)) {
+            first = first.getNext();
+        }
+        return code.indexOf(test.label) > loop.from();
     }
 
     /** Follows the bound's expression, counting the operands above the counter, to the test that compares the two. */

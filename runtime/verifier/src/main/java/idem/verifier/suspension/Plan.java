@@ -24,7 +24,9 @@ final class Plan {
             "java/lang/Record.<init>",
             "java/lang/Enum.ordinal",
             "java/lang/String.length",
-            "java/lang/String.charAt");
+            "java/lang/String.charAt",
+            "java/util/SplittableRandom.nextBoolean",
+            "java/util/SplittableRandom.nextDouble");
 
     /** Arithmetic that takes many times as long as a poll. One counted loop of it could last for minutes. */
     private static final Set<String> SLOW_ARITHMETIC = Set.of(

@@ -85,7 +85,7 @@ final class VectorizedLoops {
             List<AbstractInsnNode> range = loops.rangeOf(back);
             LoopVerdict verdict = judge.apply(back.label);
             if (verdict instanceof Vectorized(LoopPlan plan)
-                    && polls.contains(head)
+                    && (polls.contains(head) || !loops.isCounted(back))
                     && range.isEmpty()
                     && plan.cost() < LEAST_COST_OF_UNCOUNTED) {
                 verdict = new Scalar("its iterations are short, and it is not of the form for (int i = a; i < b; i++)");

@@ -1,5 +1,6 @@
 package idem.verifier.vectorizer.trace;
 
+import java.util.Set;
 import static idem.verifier.vectorizer.ir.Operation.EQUAL;
 import static idem.verifier.vectorizer.ir.Operation.NOT;
 import static idem.verifier.vectorizer.ir.Operation.OR;
@@ -37,6 +38,13 @@ final class Walker {
     private static final int MOST_INSTRUCTIONS = 100_000;
 
     private static final int MOST_NESTED_CALLS = 40;
+
+    /**
+     * These draw again only for a few of 2^31 values, and such an iteration is left to the program's own loop. So each lane
+     * knows its generator's state without waiting for the lane before it.
+     */
+    private static final Set<String> REJECTION_SAMPLERS =
+            Set.of("java/util/Random.nextInt", "jdk/internal/util/random/RandomSupport.boundedNextInt");
 
     /** What a stretch of code is. */
     enum Region {
@@ -106,6 +114,7 @@ final class Walker {
     List<Edge> walk(ControlFlow flow, int start, Region region, State entry, Effects effects) {
         int end = region == Region.METHOD ? flow.size() - 1 : flow.endOfLoop(start);
         boolean isVectorized = region == Region.VECTORIZED_LOOP;
+        boolean seldomRepeats = REJECTION_SAMPLERS.contains(flow.method.owner().name + "." + flow.method.node().name);
         List<Node> entryPath = entry.path;
         NavigableMap<Integer, List<State>> pending = new TreeMap<>(Map.of(start, List.of(entry)));
         List<Edge> leaving = new ArrayList<>();
@@ -121,7 +130,7 @@ final class Walker {
                 effects.stop(state);
                 continue;
             }
-            boolean entersLoop = flow.isLoopHead(at) && (at != start || region == Region.METHOD);
+            boolean entersLoop = flow.isLoopHead(at) && !seldomRepeats && (at != start || region == Region.METHOD);
             for (Edge edge :
                     entersLoop ? InnerLoop.trace(this, flow, at, state, effects) : block(flow, at, state, effects)) {
                 if (!effects.scope().isLoop()) {
@@ -130,7 +139,7 @@ final class Walker {
                 if (edge.target() > at && edge.target() <= end) {
                     pending.computeIfAbsent(edge.target(), _ -> new ArrayList<>())
                             .add(edge.state());
-                } else if (isVectorized && edge.target() != start) {
+                } else if ((isVectorized && edge.target() != start) || (seldomRepeats && edge.target() <= at)) {
                     effects.stop(edge.state());
                 } else {
                     leaving.add(edge);

@@ -65,20 +65,39 @@ final class VectorBody {
         return valueOf(node).getFirst();
     }
 
-    /** @param stopped where to jump if a lane stops, which is before anything is stored into an array */
-    void write(Label stopped) {
+    /**
+     * {@return for each vector, the lanes that stop, unless code has jumped for them} A stage without inner loops or stores
+     * can run on, and so keep what it has computed for the lanes before them.
+     *
+     * @param stopped where any other jumps if a lane stops, which is before anything is stored into an array
+     */
+    List<Vector> write(Label stopped) {
+        boolean runsOn = stage.where(node -> node.isLoop() || node.isStore()).isEmpty();
+        List<Vector> stops = List.of();
         stage.inputs().forEach(input -> define(input, each(vector -> new Vector(column(input, vector)))));
         for (Node node : stage.where(node -> node.depth() == 1 && !node.isCarried() && !node.isStore())) {
-            if (node.is(Operation.STOP)) {
-                code.jumpIf(true, any(presentLanes(node.operand(0))), stopped);
-            } else {
+            if (!node.is(Operation.STOP)) {
                 compute(node);
+            } else if (runsOn) {
+                stops = union(stops, presentLanes(node.operand(0)));
+            } else {
+                code.jumpIf(true, any(presentLanes(node.operand(0))), stopped);
             }
             for (int vector = 0; vector < vectors && stage.outputs().contains(node); vector++) {
                 code.write(column(node, vector), valueOf(node).get(vector));
             }
         }
-        for (Node store : stage.where(Node::isStore)) {
+        stage.where(Node::isStore).forEach(this::store);
+        return stops;
+    }
+
+    private List<Vector> union(List<Vector> masksOrNone, List<Vector> masks) {
+        return masksOrNone.isEmpty()
+                ? masks
+                : each(vector -> code.binary(VPOR, masks.get(vector), masksOrNone.get(vector)));
+    }
+
+    private void store(Node store) {
             boolean isWhole = present == null && store.operand(3).isConstant(-1);
             List<Vector> masks = presentLanes(store.operand(3));
             for (int vector = 0; vector < vectors; vector++) {
@@ -89,7 +108,6 @@ final class VectorBody {
                                 valueOf(store.operand(2)).get(vector),
                                 isWhole ? null : masks.get(vector));
             }
-        }
     }
 
     void compute(Node node) {

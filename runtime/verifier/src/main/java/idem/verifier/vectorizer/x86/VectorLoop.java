@@ -31,7 +31,8 @@ import java.util.stream.LongStream;
  * first that stopped.
  *
  * <p>One vector's chain of operations would leave the processor waiting, so a first loop interleaves several. A second takes
- * one at a time, with a mask. Where a lane stops, the first hands over to the second, which tries again with fewer lanes.
+ * one at a time, with a mask. Where a lane stops in a stage that has inner loops or stores, the first hands over to the
+ * second, which tries again with fewer lanes.
  */
 public final class VectorLoop {
     static final int ITERATION = RDX;
@@ -57,6 +58,7 @@ public final class VectorLoop {
 
     private final Label outOfFuel = new Label();
     private final Label tail = new Label();
+    private final Label done = new Label();
 
     private VectorLoop(Stage stage, Layout layout, Width width) {
         this.stage = stage;
@@ -131,7 +133,6 @@ public final class VectorLoop {
 
     private void writeTail() {
         var stopped = new Label();
-        var done = new Label();
         Memory left = code.newSlot();
         code.bind(tail);
         code.scalar(() -> {
@@ -145,11 +146,8 @@ public final class VectorLoop {
                 new VectorBody(this, 1, arithmetic.compare(VPCMPGTQ, code.read(left.broadcast()), laneNumbers)),
                 stopped,
                 tail);
+        cutCount(stopped, 0, tail);
         code.scalar(() -> {
-            assembler.bind(stopped);
-            assembler.general(General.BSF, COUNT, RAX);
-            assembler.general(General.ADD, COUNT, ITERATION);
-            assembler.jump(Jump.ALWAYS, tail);
             assembler.bind(outOfFuel);
             assembler.general(General.LOAD, COUNT, ITERATION);
             assembler.bind(done);
@@ -175,11 +173,28 @@ public final class VectorLoop {
             }
             body.define(variable, values);
         });
-        body.write(stopped);
+        List<Vector> stops = body.write(stopped);
+        List<Label> exits = stops.stream().map(_ -> new Label()).toList();
+        for (int vector = 0; vector < stops.size(); vector++) {
+            code.jumpIf(true, stops.get(vector), exits.get(vector));
+        }
         following.forEach(code::write);
         code.scalar(
                 () -> assembler.immediate(General.ADD, new Register(ITERATION), body.vectors() * code.width.lanes()));
         code.jump(again);
+        for (int vector = 0; vector < stops.size(); vector++) {
+            cutCount(exits.get(vector), vector, done);
+        }
+    }
+
+    /** Writes code that ends the count at the first lane of a vector that has a bit in RAX. */
+    private void cutCount(Label start, int vector, Label next) {
+        code.scalar(() -> {
+            assembler.bind(start);
+            assembler.general(General.BSF, COUNT, RAX);
+            assembler.general(General.LEA, COUNT, new Memory(COUNT, vector * code.width.lanes()).indexed(ITERATION, 1));
+            assembler.jump(Jump.ALWAYS, next);
+        });
     }
 
     Stage stage() {
