@@ -16,9 +16,12 @@ import idem.engine.host.UncommittedBudget;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.replay.Replays;
+import idem.engine.replay.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -26,6 +29,8 @@ import java.util.concurrent.Future;
 /** One life of one process: a production node, and the models that it is handed. */
 final class SimulatedNode implements Machine {
     private static final Duration HOST_TICK = Duration.ofMillis(20);
+
+    private static final long REPLAY_NS = 20_000_000;
 
     final Core core;
     final ModelLinks links;
@@ -47,7 +52,14 @@ final class SimulatedNode implements Machine {
         transport = new Transport(links);
         index = new ResultIndex(disk);
         var who = new NodeIdentity(
-                links.self().life(), disk.folder, server.address, server.address.host(), 1, server.worker, server.zone);
+                links.self().life(),
+                disk.folder,
+                server.address,
+                server.address.host(),
+                1,
+                server.worker,
+                server.zone,
+                server.twin);
         member = new ClusterMember(world.config, who, transport, this);
     }
 
@@ -122,8 +134,9 @@ final class SimulatedNode implements Machine {
                 worker::nanoTime,
                 worker::peekNs,
                 world.conditions.settings(),
-                _ -> world.layout.loadedOn(node));
+                _ -> Objects.requireNonNullElseGet(links.server.faultyProgram, () -> world.layout.loadedOn(node)));
         host.join(backlogs);
+        host.useReplayer((_, sample, _) -> core.offload(() -> replay(sample, node)));
         var released = new CompletableFuture<Void>();
         tick(host, released);
         hosts.put(run, host);
@@ -151,6 +164,12 @@ final class SimulatedNode implements Machine {
 
     boolean hosts(long run) {
         return hosts.containsKey(run);
+    }
+
+    private Verdict replay(byte[] sample, int node) {
+        Verdict verdict = Replays.judge(sample, world.layout.loadedOn(node), () -> false);
+        world.coverage.add("stretches replayed", verdict.same());
+        return verdict.costing(REPLAY_NS, 0);
     }
 
     private void tick(RunHost host, Future<?> released) {

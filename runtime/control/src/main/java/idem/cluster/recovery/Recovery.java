@@ -2,6 +2,7 @@ package idem.cluster.recovery;
 
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -14,6 +15,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Transport;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -81,7 +83,7 @@ public final class Recovery implements AutoCloseable {
             throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
-        this.survivors = Survivors.find(calls, nodes, _ -> true);
+        this.survivors = Survivors.find(calls, nodes, _ -> true, QueuedRuns.NONE);
         ConnectivityCheck.requireThisBuild(transport, survivors.silent());
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
@@ -185,7 +187,8 @@ public final class Recovery implements AutoCloseable {
         Survivors found = Survivors.find(
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
-                joined);
+                joined,
+                survivors.queued());
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()
@@ -194,7 +197,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.Unanswered(found.silent()));
         commit(nodes, new Request.SkipRuns(lastRun));
         for (FoundRun run : found.runs()) {
-            restore(nodes, run.listing());
+            restore(nodes, run.listing(), run.queued());
 
             announceDisputed(nodes, found.nodes(), run);
         }
@@ -258,12 +261,13 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** A group that was kept serves clients meanwhile, and an end that came before its results would fail the run. */
-    private void restore(List<Address> nodes, RunListing run) throws IOException, InterruptedException {
+    private void restore(List<Address> nodes, RunListing run, @Nullable RunState queued)
+            throws IOException, InterruptedException {
         int results = run.results().size();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice));
+            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice, queued));
         }
     }
 

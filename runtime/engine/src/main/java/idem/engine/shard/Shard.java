@@ -18,11 +18,15 @@ import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
+import idem.engine.replay.Sample;
 import idem.engine.run.Progress;
+import idem.engine.run.RunState;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
 import idem.engine.serving.ObjectInspector;
+import idem.engine.serving.ObjectSampler;
 import idem.engine.serving.OutcomeReporter;
+import idem.engine.serving.TurnLog;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Arrival;
@@ -93,10 +97,7 @@ public final class Shard {
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
-                parts.driver.fail(
-                        describe(e.channel()) + ": " + e.getMessage()
-                                + "; the program or a machine is not deterministic, and nothing more will be published",
-                        e);
+                parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
                 throw new ShardCancellation();
             }
         }
@@ -206,11 +207,14 @@ public final class Shard {
 
     public void tick() {
         parts.links.tick();
+        if (hasDeferredObjects()) {
+            parts.population.tick(parts.nowNs());
+        }
     }
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.hasTimers();
+        return parts.links.hasTimers() || parts.results.hasTimers() || hasDeferredObjects();
     }
 
     public boolean isCheckpointDue() {
@@ -303,6 +307,11 @@ public final class Shard {
         return parts.hasAwakeObjects();
     }
 
+    /** Says whether any of its objects will go on by a {@link #tick}, if nothing wakes them sooner. */
+    public boolean hasDeferredObjects() {
+        return parts.population.deferred() > 0;
+    }
+
     public boolean isRunnable() {
         return parts.hasAwakeObjects() || parts.tasks.size() > 0;
     }
@@ -328,7 +337,7 @@ public final class Shard {
     }
 
     public boolean isIdle() {
-        return !isRunnable() && parts.results.beingSaved() == 0;
+        return !isRunnable() && !hasDeferredObjects() && parts.results.beingSaved() == 0;
     }
 
     /** Returns a count that grows whenever anything happens. */
@@ -388,6 +397,19 @@ public final class Shard {
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
         return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
+    }
+
+    public void offerTo(Sample sample) {
+        ObjectSampler.attach(parts.population, sample);
+        slices.offerTasksTo(sample);
+    }
+
+    public void logTurns() {
+        TurnLog.attach(parts.population, parts.world.trace().clock());
+    }
+
+    public Report.Histories historiesSoFar(Direction.SendHistories asked) {
+        return OutcomeReporter.soFar(parts.index, parts.population, asked);
     }
 
     public ObjectSummary glance(Map<String, Double> coresByObject) {

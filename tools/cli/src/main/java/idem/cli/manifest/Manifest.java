@@ -2,23 +2,27 @@ package idem.cli.manifest;
 
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record of a run. Only its identity depends on where or when the run took place, so the rest of a cluster's
+ * The record of a run. Only its identity and its checks depend on where or when the run took place, so the rest of a cluster's
  * manifest is the reference's, byte for byte.
  *
  * @param identity of a run on a cluster, which no other has; null for the reference
+ * @param checks how a cluster guarded the run against wrong bits, a word for each way
  * @param results the SHA-256 of each, by its name
  * @param account null if the run had not finished: it was cancelled, was stopped by an error, or was still going
  */
 public record Manifest(
         @Nullable String identity,
+        List<String> checks,
         Provenance provenance,
         Map<String, String> results,
         @Nullable Account account) {
@@ -26,13 +30,25 @@ public record Manifest(
         results = new TreeMap<>(results);
     }
 
-    /** Describes a run by what a cluster keeps of it. */
+    /** Describes a run that nothing has checked. */
+    public Manifest(
+            @Nullable String identity, Provenance provenance, Map<String, String> results, @Nullable Account account) {
+        this(identity, List.of(), provenance, results, account);
+    }
+
+    /** Describes a run by what a cluster keeps of it.  */
     public static Manifest of(
-            String identity, Origin origin, InputHashes inputs, List<SavedResult> saved, @Nullable Outcome outcome) {
+            String identity,
+            Origin origin,
+            InputHashes inputs,
+            List<SavedResult> saved,
+            List<String> checks,
+            @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.sha256()));
         return new Manifest(
                 identity,
+                checks,
                 new Provenance(
                         origin.name(),
                         origin.jar().sha256(),
@@ -40,8 +56,28 @@ public record Manifest(
                         origin.jdk(),
                         origin.build(),
                         inputs.byName(),
-                        inputs.settings()),
+                        inputs.settings(),
+                        inputs.entry()),
                 results,
                 outcome == null ? null : Account.of(outcome));
+    }
+
+    /**
+     * Returns the {@link #checks} of a run on a cluster.
+     *
+     * @param areAllProven whether all its results are known to have been saved. No twin vouches for one that a recovery only found.
+     */
+    public static List<String> checksOf(Origin origin, String error, boolean areAllProven) {
+        List<String> words = new ArrayList<>();
+        if (origin.checks().confirm() && areAllProven) {
+            words.add("confirmed");
+        }
+        if (origin.checks().spot()) {
+            words.add("spot-checks");
+        }
+        if (RunState.disputesResults(error)) {
+            words.add("disputed");
+        }
+        return words;
     }
 }
