@@ -153,6 +153,7 @@ final class HardLoops {
                         "pareto",
                         "windField",
                         "binarySearch",
+"bootstrap",
                         "axpy",
                         "lanes");
     }

@@ -52,4 +52,15 @@ class Bounded {
             return sum;
         }
     }
+
+    static class Search implements Case {
+        public Object run(Probe p) {
+            var random = new java.util.SplittableRandom(1);
+            int draws = 0;
+            while (random.nextDouble() > 0.001) {
+                draws++;
+            }
+            return draws;
+        }
+    }
 }
