@@ -153,7 +153,7 @@ final class HardLoops {
                         "pareto",
                         "windField",
                         "binarySearch",
-"bootstrap",
+                        "bootstrap",
                         "axpy",
                         "lanes");
     }

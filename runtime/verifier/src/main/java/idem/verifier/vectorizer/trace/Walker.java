@@ -1,6 +1,5 @@
 package idem.verifier.vectorizer.trace;
 
-import java.util.Set;
 import static idem.verifier.vectorizer.ir.Operation.EQUAL;
 import static idem.verifier.vectorizer.ir.Operation.NOT;
 import static idem.verifier.vectorizer.ir.Operation.OR;
@@ -18,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;

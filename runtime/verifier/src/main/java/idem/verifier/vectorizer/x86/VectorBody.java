@@ -98,16 +98,16 @@ final class VectorBody {
     }
 
     private void store(Node store) {
-            boolean isWhole = present == null && store.operand(3).isConstant(-1);
-            List<Vector> masks = presentLanes(store.operand(3));
-            for (int vector = 0; vector < vectors; vector++) {
-                function.arrays()
-                        .storeNext(
-                                store,
-                                ahead(vector),
-                                valueOf(store.operand(2)).get(vector),
-                                isWhole ? null : masks.get(vector));
-            }
+        boolean isWhole = present == null && store.operand(3).isConstant(-1);
+        List<Vector> masks = presentLanes(store.operand(3));
+        for (int vector = 0; vector < vectors; vector++) {
+            function.arrays()
+                    .storeNext(
+                            store,
+                            ahead(vector),
+                            valueOf(store.operand(2)).get(vector),
+                            isWhole ? null : masks.get(vector));
+        }
     }
 
     void compute(Node node) {
