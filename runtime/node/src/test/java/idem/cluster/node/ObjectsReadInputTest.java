@@ -16,11 +16,13 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
 import idem.engine.run.Phase;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.input.RunInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -106,6 +110,41 @@ class ObjectsReadInputTest {
 
             assertHashes(cluster, submit(cluster, second), second);
             assertThat(uploaded).isEqualTo(new UploadProgress(same.length + 1_000, 1_000, same.length));
+        }
+    }
+
+    @Test
+    void aFileIsStoredOnceAnObjectHasItAndIsNotSentAgainWithThePlan() throws Exception {
+        var input = new MemoryInput(Map.of("data", random(1, 1_000)));
+        String sha256 = Sha256.of(input.bytes("data"));
+        var source = ProgramSource.ofClass(Hashing.class);
+        var kept = new LinkedBlockingQueue<RunInput>();
+        source.whenFileIsKept(kept::add);
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var ahead = new FutureTask<>(() -> {
+                cluster.client.sendAhead(source.passedCode(), kept);
+                return true;
+            });
+            Thread.ofPlatform().daemon().start(ahead);
+            var program = Verifier.check(source, input);
+            var chunk = new BlobRef(
+                    sha256,
+                    1_000,
+                    List.of(cluster.client.status().live().getFirst().disk()));
+            InProcessCluster.await(() -> cluster.client.fetchUnlessGone(chunk).isPresent());
+
+            long run = cluster.client.submit(
+                    UUID.randomUUID(),
+                    RunOptions.NONE,
+                    "hashing",
+                    program,
+                    new byte[0],
+                    () -> InputHashes.NONE,
+                    progress -> uploaded = progress);
+
+            assertHashes(cluster, run, input);
+            assertThat(uploaded).isEqualTo(new UploadProgress(1_000, 1_000, 0));
+            assertThat(ahead.get()).isTrue();
         }
     }
 
