@@ -263,6 +263,9 @@ public final class Coordinator {
             broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
+            if (status.exposure().ahead()) {
+                scheduler.heardAhead(node);
+            }
         }
         if (now.epoch().isComplete()) {
             decide(now);
