@@ -21,7 +21,7 @@ Only the first was built.
 The limit on logs had three more jobs, and each needed a rule of its own.
 
 - **A replay arrives all at once,** whatever the credit. We looked for a way to pace it, and found none that is safe: a book that waits for replaying policies can't tell which of the survivors' claims it needs.
-  So each shard counts what it has been sent (`Inflow`), and its node asks for a commit before a survivor's share would be an eighth of a heap. If a replay fills a node all the same, the run is dealt out again, as before.
+  So each shard counts what it has been sent (`Inflow`), and its node asks for a commit before a survivor's share would be a quarter of a heap, which is what the logs have left free. If a replay fills a node all the same, the run is dealt out again, as before.
 - **A checkpoint holds what is in flight,** and after a loss that can be a whole log. Such a checkpoint is declined. By then the receiver is taking the log in, so a later one is small.
 - **Large values overrun any credit,** so only the limit held their senders back. With spills, the fullest node of a simulated `transpose` held 45.8 MB where 37.7 are safe. Stopping when queues were deep left 40.2,
   since the first burst comes before any queue does. So large batches stay in the heap.

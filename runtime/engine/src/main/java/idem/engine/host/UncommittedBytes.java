@@ -166,7 +166,7 @@ final class UncommittedBytes {
     /** Says whether an epoch should commit soon for the sake of logs that are not in the heap. */
     boolean areLogsLong() {
         SpillDisk own = disk;
-        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
+        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes);
     }
 
     /** Hears that a shard had something to spill. */
@@ -175,7 +175,7 @@ final class UncommittedBytes {
     }
 
     private boolean maySpillTo(SpillDisk own) {
-        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes;
+        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes + limitBytes / 2;
     }
 
     void leave() {

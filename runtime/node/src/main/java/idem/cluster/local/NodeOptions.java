@@ -23,6 +23,9 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
     /** Most nodes use a third of it. The few with the busiest objects need the rest. */
     private static final int CROWDED_HEAP_MIB = 112;
 
+    /** A larger heap needs fewer checkpoints, but beyond this its references would take twice the room. */
+    private static final int MOST_SHARE_MIB = 30 << 10;
+
     public NodeOptions {
         if (heapMiB < LEAST_HEAP_MIB || cores < 1) {
             throw new IllegalArgumentException("a node needs at least " + LEAST_HEAP_MIB + " MiB of heap and one core");
@@ -37,7 +40,7 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
         int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
         long shareMiB = memoryMiB / 2 / nodes;
         return new NodeOptions(
-                shareMiB < LEAST_SHARE_MIB ? CROWDED_HEAP_MIB : (int) Math.min(shareMiB, 8192), cores, null, List.of());
+                shareMiB < LEAST_SHARE_MIB ? CROWDED_HEAP_MIB : (int) Math.min(shareMiB, MOST_SHARE_MIB), cores, null, List.of());
     }
 
     public NodeOptions withHeapMiB(int mebibytes) {
