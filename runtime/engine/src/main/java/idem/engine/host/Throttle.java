@@ -50,7 +50,7 @@ final class Throttle {
         boolean awaitsRoomForImage = running.isCheckpointDue() && !awaitsQueues && !share.claimImage(running.expectedImageBytes());
         delaysCheckpoint = awaitsQueues || awaitsRoomForImage;
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && (disk != null || backlog.isHalfFull()));
+        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && ((disk != null && !running.sendsLittle()) || backlog.isHalfFull()));
         running.setLacksRoom(lacksRoom);
         awaitsOwnWork = running.isCrowded();
         paused = lacksRoom || awaitsOwnWork;

@@ -146,7 +146,7 @@ final class Checkpointer {
         stateBytes = image.heapBytes();
         interims.observe(endNs - startNs, image.newBytes());
         interims.checkpointed(endNs);
-        checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage));
+        checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.post.queuedBytes());
     }
 
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */

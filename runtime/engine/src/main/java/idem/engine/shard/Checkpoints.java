@@ -65,6 +65,7 @@ final class Checkpoints {
     private long unstoredBytes;
 
     private long lastImageBytes;
+    private long lastQueuedBytes;
 
     record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
@@ -143,7 +144,8 @@ final class Checkpoints {
         return usable;
     }
 
-    void taken(Taken checkpoint) {
+    void taken(Taken checkpoint, long queuedBytes) {
+        lastQueuedBytes = queuedBytes;
         openEpoch = checkpoint.epoch();
         unsealed = checkpoint;
         lastImageBytes = checkpoint.image().newBytes();
@@ -155,7 +157,7 @@ final class Checkpoints {
     }
 
     long expectedBytes(long queuedBytes) {
-        return ifLarge(Math.max(lastImageBytes, queuedBytes));
+        return ifLarge(Math.max(lastImageBytes - Math.max(0, lastQueuedBytes - queuedBytes), queuedBytes));
     }
 
     boolean canSeal() {

@@ -11,13 +11,13 @@ final class QueueCycle {
     private static final long LEAST_BYTES = 256 << 10;
 
     /** This part of the last peak counts as nothing. */
-    private static final int SHALLOW_DIVISOR = 8;
+    private static final int SHALLOW_DIVISOR = 5;
 
     private static final int MOST_CYCLES = 2;
-    private static final long MOST_WAIT_NS = 5_000_000_000L;
+    private static final long MOST_WAIT_NS = 10_000_000_000L;
 
     /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
-    private static final int STILL_DIVISOR = 3;
+    private static final int STILL_DIVISOR = 2;
 
     private long queuedBytes;
     private long changedNs;
@@ -35,13 +35,12 @@ final class QueueCycle {
         troughNs = nowNs;
     }
 
-    /** Hears how much is queued, and whether objects are still {@code serving} it. */
-    void observe(long bytes, boolean serving, long nowNs) {
+    void observe(long bytes, long nowNs) {
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
         queuedBytes = bytes;
         peakBytes = Math.max(peakBytes, bytes);
-        if (peakBytes > lowBytes && bytes <= peakBytes / (serving ? SHALLOW_DIVISOR : 2)) {
-            lowBytes = Math.max(LEAST_BYTES, bytes + peakBytes / SHALLOW_DIVISOR);
+        if (peakBytes > lowBytes && bytes <= peakBytes / SHALLOW_DIVISOR) {
+            lowBytes = Math.max(LEAST_BYTES, peakBytes / SHALLOW_DIVISOR);
             cycleNs = Math.max(nowNs - troughNs, cycleNs / 2);
             troughNs = nowNs;
             peakBytes = bytes;

@@ -230,13 +230,14 @@ public final class Shard {
                 && parts.incarnation <= standing.checkpointEpoch();
     }
 
-    /**
-     * Says whether a checkpoint that is due would be much smaller a little later. Only a shard that sends far less than it takes may wait,
-     * since its checkpoint must hold whatever it sends meanwhile to those that have taken theirs.
-     */
+    /** Says whether a checkpoint that is due would be much smaller a little later. */
     public boolean awaitsShortQueues() {
-        return queueCycle.isWorthWaiting(calledNs, slices.enteredNs())
-                && inflow().bytes() > LEAST_TAKEN_PER_SENT * parts.links.logBytes();
+        return sendsLittle() && queueCycle.isWorthWaiting(calledNs, slices.enteredNs());
+    }
+
+    /** Says whether it can run on before its checkpoint, which must hold whatever it sends to those that have taken theirs. */
+    public boolean sendsLittle() {
+        return inflow().bytes() > LEAST_TAKEN_PER_SENT * parts.links.logBytes();
     }
 
     public void checkpointIfDue() {
@@ -294,7 +295,7 @@ public final class Shard {
         replays.review();
         slices.leave();
         checkpointer.reviewMoveStall();
-        queueCycle.observe(queuedBytes(), hasAwakeObjects(), slices.enteredNs());
+        queueCycle.observe(queuedBytes(), slices.enteredNs());
     }
 
     /** Gives up whatever is being stored. */

@@ -13,49 +13,49 @@ class QueueCycleTest {
 
     @Test
     void queuesThatHaveNeverFallenAreNotWaitedFor() {
-        assertThat(waitsAfter(500, 50, false)).isFalse();
-        assertThat(waitsAfter(500, 100, false)).isFalse();
+        assertThat(waitsAfter(500, 50)).isFalse();
+        assertThat(waitsAfter(500, 100)).isFalse();
     }
 
     @Test
     void theWaitEndsAtTheBottomOfTheNextFall() {
         riseAndFall(1_000);
-        assertThat(waitsAfter(100, 10, false)).isFalse();
-        assertThat(waitsAfter(700, 90, false)).isTrue();
-        assertThat(waitsAfter(100, 40, true)).isTrue();
-        assertThat(waitsAfter(100, 30, false)).isFalse();
+        assertThat(waitsAfter(100, 10)).isFalse();
+        assertThat(waitsAfter(700, 90)).isTrue();
+        assertThat(waitsAfter(100, 40)).isTrue();
+        assertThat(waitsAfter(100, 15)).isFalse();
     }
 
     @Test
     void orWhenTheQueuesStandStill() {
         riseAndFall(1_000);
-        assertThat(waitsAfter(500, 50, false)).isTrue();
-        assertThat(waitsAfter(400, 50, false)).isFalse();
+        assertThat(waitsAfter(500, 50)).isTrue();
+        assertThat(waitsAfter(400, 50)).isFalse();
     }
 
     @Test
     void orWhenTheFallIsLate() {
         riseAndFall(1_000);
-        assertThat(waitsAfter(1_900, 50, false)).isTrue();
-        assertThat(waitsAfter(200, 51, false)).isFalse();
+        assertThat(waitsAfter(1_900, 50)).isTrue();
+        assertThat(waitsAfter(200, 51)).isFalse();
     }
 
     @Test
-    void orAfterFiveSeconds() {
+    void orAfterTenSeconds() {
         riseAndFall(60_000);
-        assertThat(waitsAfter(4_900, 50, false)).isTrue();
-        assertThat(waitsAfter(200, 51, false)).isFalse();
+        assertThat(waitsAfter(9_900, 50)).isTrue();
+        assertThat(waitsAfter(200, 51)).isFalse();
     }
 
     private void riseAndFall(long ms) {
-        var _ = waitsAfter(ms, 100, false);
-        var _ = waitsAfter(0, 0, false);
+        var _ = waitsAfter(ms, 100);
+        var _ = waitsAfter(0, 0);
         calledMs = nowMs;
     }
 
-    private boolean waitsAfter(long ms, long queuedMiB, boolean serving) {
+    private boolean waitsAfter(long ms, long queuedMiB) {
         nowMs += ms;
-        cycle.observe(queuedMiB << 20, serving, nowMs * MS);
+        cycle.observe(queuedMiB << 20, nowMs * MS);
         return cycle.isWorthWaiting(calledMs * MS, nowMs * MS);
     }
 }
