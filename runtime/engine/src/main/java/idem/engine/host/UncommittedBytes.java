@@ -217,8 +217,11 @@ final class UncommittedBytes {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = roomBytes();
         SpillDisk own = disk;
-        boolean spills = own != null && commits < spillsUntil && own.isCached() && maySpillTo(own);
-        return heldBytes() > Math.min(limitBytes / 2, spills ? roomBytes : roomBytes - roomBytes / 4);
+        if (own != null && commits < spillsUntil && maySpillTo(own)) {
+            // The disk can take what is sent until the commit.
+            return heldBytes() > (own.isCached() ? roomBytes : roomBytes - roomBytes / 4);
+        }
+        return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }
 
     /** Says whether objects must wait for a commit. */
