@@ -21,6 +21,7 @@ final class QueueCycle {
 
     private long queuedBytes;
     private long changedNs;
+    private boolean falling;
     private long peakBytes;
 
     /** Queues up to this size are as good as at their last trough. */
@@ -37,11 +38,12 @@ final class QueueCycle {
 
     void observe(long bytes, long nowNs) {
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
+        falling = bytes < queuedBytes;
         queuedBytes = bytes;
         peakBytes = Math.max(peakBytes, bytes);
-        if (peakBytes > lowBytes && bytes <= peakBytes / SHALLOW_DIVISOR) {
+        if (peakBytes > 2 * lowBytes && bytes <= peakBytes / SHALLOW_DIVISOR) {
             lowBytes = Math.max(LEAST_BYTES, peakBytes / SHALLOW_DIVISOR);
-            cycleNs = Math.max(nowNs - troughNs, cycleNs / 2);
+            cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
             troughNs = nowNs;
             peakBytes = bytes;
         }
@@ -49,9 +51,8 @@ final class QueueCycle {
 
     /** Says whether a checkpoint that was called for at {@code calledNs} should go on waiting for a trough. */
     boolean isWorthWaiting(long calledNs, long nowNs) {
-        return queuedBytes > lowBytes
-                && nowNs - troughNs < MOST_CYCLES * cycleNs
+        return queuedBytes > (falling ? LEAST_BYTES : lowBytes)
                 && nowNs - changedNs < cycleNs / STILL_DIVISOR
-                && nowNs - calledNs < MOST_WAIT_NS;
+                && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, MOST_WAIT_NS);
     }
 }

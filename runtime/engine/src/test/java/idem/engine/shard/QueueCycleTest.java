@@ -23,7 +23,9 @@ class QueueCycleTest {
         assertThat(waitsAfter(100, 10)).isFalse();
         assertThat(waitsAfter(700, 90)).isTrue();
         assertThat(waitsAfter(100, 40)).isTrue();
-        assertThat(waitsAfter(100, 15)).isFalse();
+        assertThat(waitsAfter(100, 15)).isTrue();
+        assertThat(waitsAfter(10, 5)).isTrue();
+        assertThat(waitsAfter(10, 6)).isFalse();
     }
 
     @Test
