@@ -7,8 +7,8 @@ package idem.engine.shard;
  * <p>Shards may take their checkpoints at any time in an epoch, so a wrong guess only delays a commit.
  */
 final class QueueCycle {
-    /** Smaller queues are not worth a wait. */
-    private static final long LEAST_BYTES = 256 << 10;
+    /** Smaller queues are not worth a wait, unless they are large for the heap. */
+    private static final long USUAL_LEAST_BYTES = 256 << 10;
 
     /** This part of the last peak counts as nothing. */
     private static final int SHALLOW_DIVISOR = 5;
@@ -19,18 +19,24 @@ final class QueueCycle {
     /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
     private static final int STILL_DIVISOR = 2;
 
+    private final long leastBytes;
     private long queuedBytes;
     private long changedNs;
     private boolean falling;
     private long peakBytes;
 
     /** Queues up to this size are as good as at their last trough. */
-    private long lowBytes = LEAST_BYTES;
+    private long lowBytes;
 
     private long troughNs;
 
     /** About the time between two troughs, or 0 until there has been one. */
     private long cycleNs;
+
+    QueueCycle(long largeBytes) {
+        leastBytes = Math.min(largeBytes, USUAL_LEAST_BYTES);
+        lowBytes = leastBytes;
+    }
 
     void start(long nowNs) {
         troughNs = nowNs;
@@ -42,7 +48,7 @@ final class QueueCycle {
         queuedBytes = bytes;
         peakBytes = Math.max(peakBytes, bytes);
         if (peakBytes > 2 * lowBytes && bytes <= peakBytes / SHALLOW_DIVISOR) {
-            lowBytes = Math.max(LEAST_BYTES, peakBytes / SHALLOW_DIVISOR);
+            lowBytes = Math.max(leastBytes, peakBytes / SHALLOW_DIVISOR);
             cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
             troughNs = nowNs;
             peakBytes = bytes;
@@ -51,7 +57,7 @@ final class QueueCycle {
 
     /** Says whether a checkpoint that was called for at {@code calledNs} should go on waiting for a trough. */
     boolean isWorthWaiting(long calledNs, long nowNs) {
-        return queuedBytes > (falling ? LEAST_BYTES : lowBytes)
+        return queuedBytes > (falling ? leastBytes : lowBytes)
                 && nowNs - changedNs < cycleNs / STILL_DIVISOR
                 && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, MOST_WAIT_NS);
     }

@@ -51,7 +51,7 @@ public final class Shard {
     private final Pinner pinner;
     private final ReplayCheck replays;
     private final Checkpointer checkpointer;
-    private final QueueCycle queueCycle = new QueueCycle();
+    private final QueueCycle queueCycle;
     private Direction.Standing standing;
     private long calledNs;
 
@@ -63,6 +63,7 @@ public final class Shard {
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
+        queueCycle = new QueueCycle(world.tuning().largeBatchBytes());
         // Its host may have missed the view of the epoch in which it got this owner.
         carryCheckpointInto(standing);
     }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class QueueCycleTest {
     private static final long MS = 1_000_000;
 
-    private final QueueCycle cycle = new QueueCycle();
+    private final QueueCycle cycle = new QueueCycle(8 << 20);
     private long nowMs;
     private long calledMs;
 
