@@ -47,10 +47,12 @@ final class Throttle {
             backlog.spilled();
         }
         boolean awaitsQueues = running.isCheckpointDue() && running.awaitsShortQueues() && !share.lacksRoom();
-        boolean awaitsRoomForImage = running.isCheckpointDue() && !awaitsQueues && !share.claimImage(running.expectedImageBytes());
+        boolean awaitsRoomForImage =
+                running.isCheckpointDue() && !awaitsQueues && !share.claimImage(running.expectedImageBytes());
         delaysCheckpoint = awaitsQueues || awaitsRoomForImage;
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && ((disk != null && !running.sendsLittle()) || backlog.isHalfFull()));
+        boolean lacksRoom = share.lacksRoom()
+                || (awaitsRoomForImage && ((disk != null && !running.sendsLittle()) || backlog.isHalfFull()));
         running.setLacksRoom(lacksRoom);
         awaitsOwnWork = running.isCrowded();
         paused = lacksRoom || awaitsOwnWork;

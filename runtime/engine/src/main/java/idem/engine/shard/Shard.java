@@ -132,7 +132,9 @@ public final class Shard {
             replays.follow(outlook.owners());
             carryCheckpointInto(next);
         }
-        calledNs = standing.checkpointWanted() && next.checkpointEpoch() == standing.checkpointEpoch() ? calledNs : slices.enteredNs();
+        calledNs = standing.checkpointWanted() && next.checkpointEpoch() == standing.checkpointEpoch()
+                ? calledNs
+                : slices.enteredNs();
         standing = next;
     }
 

@@ -40,7 +40,10 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
         int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
         long shareMiB = memoryMiB / 2 / nodes;
         return new NodeOptions(
-                shareMiB < LEAST_SHARE_MIB ? CROWDED_HEAP_MIB : (int) Math.min(shareMiB, MOST_SHARE_MIB), cores, null, List.of());
+                shareMiB < LEAST_SHARE_MIB ? CROWDED_HEAP_MIB : (int) Math.min(shareMiB, MOST_SHARE_MIB),
+                cores,
+                null,
+                List.of());
     }
 
     public NodeOptions withHeapMiB(int mebibytes) {
