@@ -44,3 +44,26 @@ The 6 s of a run with dedicated hubs [were measured](what-a-hop-waits-for.md#sec
 | `cc31e5dd` | 26.2, 25.0 | 600, 582 | 1.1, 1.1 | 3.6, 3.4 | 17.4, 16.4 |
 
 **That is no gain in time or CPU.** With heaps so large, spilling cost `flood` about what the checkpoints saved. The spills did stay off the disk.
+
+## At a million objects
+**The first version failed there.** At `cc31e5dd`, `million-short` on four nodes of 8 GiB had not ended after 200 s on the quiet machine, and had written 106 GB.
+We then watched an eighth of its books, with their policies, on four nodes of 1 GiB. Each of these was a cause, or likely to be one:
+
+- A shard spilled only after 16 MiB, and a node had 60 shards. That alone filled the room that deep queues leave. It is now 4 MiB.
+- A node stopped spilling when it asked for a commit. It then stopped its objects, its books' queues grew, those took its room, and it asked again at once.
+- The books share a few nodes, so an eighth of a heap was two periods of their inflow. Claims take as much room queued as logged, so the bound became a quarter.
+  Local nodes also get their whole share of the machine's memory, where they had 8 GiB at most.
+- Half of the room was kept for the wait for a commit, which the disk can now take.
+
+**Checkpoints at a trough.** A book's queue rises until its slowest policy's mark comes, and then falls at once. [The stagger](staggered-checkpoints.md#what-was-tried) could wait only a second, since logs filled the heap meanwhile.
+`QueueCycle` waits for up to two of the cycles that it has seen. A first version took any halving for a trough, but that is often one period served of two.
+These are single runs of 16 periods of that eighth, on five cores of a busy machine, all with the same bytes:
+
+| | checkpoints' MB | a checkpoint's MB for the books, in mid-run | sampled core-seconds |
+| --- | --- | --- | --- |
+| halvings, and an eighth of a heap for a replay | 2,375 | 136, 221, 298, 197 | 256 |
+| all the remedies above, and no waiting | 1,703 | 218, 165, 257 | 213 |
+| **those, and troughs** | 1,153 | 91, 141 | 199 |
+
+What is left is mostly the policies, at 300 MB. Those that wait for an index hold a period's assessments in their own fields, where no count of queues shows them.
+A period's data is always somewhere, so only a wave of checkpoints that follows it from regions to policies to books would store none of it.

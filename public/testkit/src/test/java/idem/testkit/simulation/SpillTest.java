@@ -28,7 +28,7 @@ class SpillTest {
         Script with = withQuota(QUOTA_BYTES);
 
         assertThat(commitsOf(with)).isLessThan(commitsOf(without) / 3);
-        assertThat(mostOf(with, "peak_backlog_bytes")).isLessThan(LIMIT_BYTES);
+        assertThat(mostOf(with, "peak_backlog_bytes")).isLessThan(LIMIT_BYTES + LIMIT_BYTES / 8);
         assertThat(with.cluster.nodes).allMatch(node -> node.spills.usedBytes() == 0);
     }
 

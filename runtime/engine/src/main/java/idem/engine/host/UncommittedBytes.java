@@ -169,7 +169,7 @@ final class UncommittedBytes {
         return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes);
     }
 
-    /** Hears that a shard had something to spill. */
+    /** Hears that a shard could spill most of what it had logged. */
     void spilled() {
         spillsUntil = commits + 2;
     }

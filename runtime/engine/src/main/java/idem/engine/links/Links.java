@@ -52,7 +52,8 @@ public final class Links {
     private long logBytes;
     private long backlogBytes;
     private long remoteBatches;
-    private long bytesSinceSpill;
+    private long sentBytes;
+    private long sentBytesAtSpill;
 
     /** The batches with requests that have left the node in this turn, and in the last turn that sent any. */
     private int batchesInTurn;
@@ -155,7 +156,7 @@ public final class Links {
         backlogBytes -= link.backlogBytes();
         int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
         logBytes += bytes;
-        bytesSinceSpill += bytes;
+        sentBytes += bytes;
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -329,13 +330,14 @@ public final class Links {
     /**
      * Moves the full pages that have been sent to the disk, if the logs have grown by {@code leastBytes} since it last did.
      * They leave the heap in a later task of the {@code shardThread}. If the disk refuses them, they stay until a commit,
-     * as does any batch of over {@code mostBatchBytes}. It says whether there were any to move.
+     * as does any batch of over {@code mostBatchBytes}. It says whether they make up for most of that growth.
      */
     public boolean spill(SpillDisk disk, long leastBytes, long mostBatchBytes, Executor shardThread) {
-        if (bytesSinceSpill < leastBytes) {
+        long grownBytes = sentBytes - sentBytesAtSpill;
+        if (grownBytes < leastBytes) {
             return false;
         }
-        bytesSinceSpill = 0;
+        sentBytesAtSpill = sentBytes;
         List<Log.Extent> extents = new ArrayList<>();
         outgoing.values().forEach(link -> link.takeCold(mostBatchBytes, extents));
         if (!extents.isEmpty()) {
@@ -345,7 +347,7 @@ public final class Links {
                         weigh();
                     }));
         }
-        return !extents.isEmpty();
+        return 2 * extents.stream().mapToLong(Log.Extent::usedBytes).sum() > grownBytes;
     }
 
     /** Deletes what was spilled. Nothing may be sent afterwards. */
@@ -359,6 +361,11 @@ public final class Links {
     /** Counts the pages of the logs that commits will free, once objects stop running. */
     public long backlogBytes() {
         return backlogBytes;
+    }
+
+    /** Counts all the batches that it has ever logged. */
+    public long sentBytes() {
+        return sentBytes;
     }
 
     public long logBytes() {

@@ -56,6 +56,10 @@ final class Log extends ByteWriter {
             pageBytes += page.bytes.length;
         }
 
+        int usedBytes() {
+            return usedBytes;
+        }
+
         SharedBytes share() {
             return share(0, usedBytes);
         }

@@ -156,8 +156,10 @@ final class Checkpoints {
         return unstoredBytes;
     }
 
-    long expectedBytes(long queuedBytes) {
-        return ifLarge(Math.max(lastImageBytes - Math.max(0, lastQueuedBytes - queuedBytes), queuedBytes));
+    /** Guesses the size of the next image. That of a {@code sink} shrinks with its queues, since it seeks their troughs. */
+    long expectedBytes(long queuedBytes, boolean sink) {
+        long servedBytes = sink ? Math.max(0, lastQueuedBytes - queuedBytes) : 0;
+        return ifLarge(Math.max(lastImageBytes - servedBytes, queuedBytes));
     }
 
     boolean canSeal() {

@@ -8,6 +8,7 @@ package idem.engine.shard;
 public final class Inflow {
     private volatile long localBytes;
     private volatile long remoteBytes;
+    private long everBytes;
     private long checkpointedLocalBytes;
     private long checkpointedRemoteBytes;
 
@@ -21,7 +22,13 @@ public final class Inflow {
         return remoteBytes;
     }
 
+    /** Counts all that this incarnation has been sent. */
+    long everBytes() {
+        return everBytes;
+    }
+
     void count(int bytes, boolean remote) {
+        everBytes += bytes;
         if (remote) {
             remoteBytes += bytes;
         } else {

@@ -240,7 +240,7 @@ public final class Shard {
 
     /** Says whether it can run on before its checkpoint, which must hold whatever it sends to those that have taken theirs. */
     public boolean sendsLittle() {
-        return inflow().bytes() > LEAST_TAKEN_PER_SENT * parts.links.logBytes();
+        return inflow().everBytes() > LEAST_TAKEN_PER_SENT * parts.links.sentBytes();
     }
 
     public void checkpointIfDue() {
@@ -407,7 +407,7 @@ public final class Shard {
 
     /** Guesses the {@link #unstoredBytes} of the next checkpoint. */
     public long expectedImageBytes() {
-        return checkpointer.checkpoints.expectedBytes(queuedBytes());
+        return checkpointer.checkpoints.expectedBytes(queuedBytes(), sendsLittle());
     }
 
     /** Estimates how long a replay from the latest checkpoint that another node has would take. */

@@ -32,7 +32,7 @@ class QueueCycleTest {
     void orWhenTheQueuesStandStill() {
         riseAndFall(1_000);
         assertThat(waitsAfter(500, 50)).isTrue();
-        assertThat(waitsAfter(400, 50)).isFalse();
+        assertThat(waitsAfter(600, 50)).isFalse();
     }
 
     @Test
