@@ -14,6 +14,9 @@ The choices here rest on reasoning and on `RentedMachinesTest`, unless they give
 Senders have trimmed their logs since, so all shards go back to it together. That counts as a commit, since an interim checkpoint from before would otherwise pass for a later state of it.
 The copies' holders go into the ledger once all are made, so that a new leader does not take the fallback for lost.
 
+A fresh schedule had a run start again from its beginning after waiting only 32 s for a checkpoint. We first blamed the simulator's check, which knows nothing of fallbacks.
+But the coordinator had weighed the wait against the fallback that the epoch began with, which had since been replaced. It now looks at the latest. `PreemptionsTest` has the schedule.
+
 ## Zones
 [The plan](replication-policy.md) was to make the zone the failure domain. A majority of three zones is then two voters of five, which is no majority of the voters. So machines stay the domain, and zones are further goals.
 

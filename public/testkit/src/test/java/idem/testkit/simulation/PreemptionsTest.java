@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,6 +28,16 @@ class PreemptionsTest {
         if (!campaign.failures().isEmpty()) {
             fail(campaign.describeFailure(seed -> "./idem simulate " + workload + " --rented --seed " + seed));
         }
+    }
+
+    /** In this schedule a checkpoint is out of reach for half a minute, in an epoch in which it has itself become the fallback. */
+    @Test
+    void aRunDoesNotCutItsWaitShortForAFallbackThatIsGone() {
+        Subject subject = Workload.tangle(901).subject();
+
+        assertThat(Campaign.run(seed -> Simulation.runRented(subject, seed), 77_000_074, 1, 1)
+                        .failures())
+                .isEmpty();
     }
 
     @AfterAll

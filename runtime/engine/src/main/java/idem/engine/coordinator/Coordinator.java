@@ -57,6 +57,9 @@ public final class Coordinator {
     /** It is null unless the run is running. */
     private @Nullable EpochContext known;
 
+    /** It differs from the state in which the epoch began by its fallbacks, which change without ending one. */
+    private @Nullable ExecutionState latestCourse;
+
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
 
@@ -109,6 +112,7 @@ public final class Coordinator {
             broadcaster.forgetLostNodes();
         }
         ExecutionState course = state.course();
+        latestCourse = course;
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null ? course.epoch() : known.epoch().number();
@@ -323,7 +327,7 @@ public final class Coordinator {
                 shard.checkpoint().stream()
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
-        if (outage.favoursStartingAfresh(now.course())) {
+        if (latestCourse != null && outage.favoursStartingAfresh(latestCourse)) {
             rollBack(now, away.shard(), away.incarnation(), false);
         }
     }
