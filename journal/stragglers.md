@@ -19,5 +19,5 @@ Two more options were set aside by reasoning. Blaming a node for shards that are
 A timed loop on every node would act a round sooner, and would also find a slow node that has a single shard. But a throttled machine passes it as soon as it is idle.
 
 ## On real processes
-There the slow node needs 15 s just to start its shards, and reports no load before that. The main job hides this, since the other nodes work ahead on their tasks.
+In one run the first result came after 15 s, presumably since the slow node took that long to start its shards, and it still had a shard at 28 s. In two others it was suspected, and so lost them. So no gain is shown there. The main job hides the wait, since the other nodes work ahead on their tasks.
 A program without tasks would wait. Moving a shard that has been slow to start would mend that, and was not tried.

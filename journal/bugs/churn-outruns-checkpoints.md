@@ -22,7 +22,7 @@ are made side by side, and in a cluster of up to 25 every layer goes to a voter 
 A committed layer can still be lost under overload. With the 12 nodes on four cores of a busy machine, that happened in one of two trials, and in both trials of `47c79f92`, which ran beside them.
 On seven to nine cores, three of three runs finished.
 
-On three cores it happened again: the second loss was noticed 5 s before the layer's last holder went. So the copies to the voters now begin with the first loss.
+On three cores it happened again: the second loss was noticed 5 s before the layer's last holder went. So the copies to the voters now begin with the first loss. In one more trial on those cores, of a build whose sampling was also faster, the run finished.
 A voter among the holders of every layer as it is written would not depend on timing at all. We did not try that, since it changes where every calm run's checkpoints go.
 
 **What is left.** A node takes no layer of over a sixteenth of its heap, since a repair holds a whole blob. A loss also abandoned the open epoch, until [partial commits](../partial-commits.md).
