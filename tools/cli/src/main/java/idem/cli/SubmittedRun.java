@@ -128,7 +128,14 @@ final class SubmittedRun {
             }
         }
         Outcome outcome = status.phase() == Phase.FINISHED ? client.outcome(status) : null;
-        manifest.save(() -> Manifest.of(identity, status.origin(), inputsOrWarn(err), saved, outcome));
+        manifest.save(() -> Manifest.of(
+                identity,
+                status.origin(),
+                inputsOrWarn(err),
+                saved,
+                Manifest.checksOf(
+                        status.origin(), status.error(), status.unconfirmed().isEmpty()),
+                outcome));
         return new End(status, outcome);
     }
 

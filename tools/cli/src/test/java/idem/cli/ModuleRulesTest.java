@@ -106,6 +106,7 @@ class ModuleRulesTest {
                         "Node",
                         "NodeInput",
                         "ChunkCache",
+                        "EagerCompilation",
                         "WarmUp",
                         "WarmUpRun",
                         "Workers",
@@ -113,6 +114,7 @@ class ModuleRulesTest {
                         "LogBuffer",
                         "CheckProcess",
                         "CheckQueue",
+                        "ReplayProcess",
                         "Watchdog");
     }
 

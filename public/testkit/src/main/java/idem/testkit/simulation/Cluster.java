@@ -19,6 +19,11 @@ final class Cluster {
     final Dice dice;
     final Conditions conditions;
     final Layout layout;
+
+    /** Null unless stretches of the run are to be replayed. */
+    @Nullable
+    StretchReplays replays;
+
     final Wires wires;
 
     /** The packets for hosts that a test wants lost. */
@@ -26,6 +31,11 @@ final class Cluster {
 
     /** The results that a test wants the leader to find too few copies of. */
     Predicate<SavedResult> lacksCopies = _ -> false;
+
+    /** The nodes whose disks a test wants to refuse spills, and to fail at reading them. */
+    Predicate<Node> unwritableSpills = _ -> false;
+
+    Predicate<Node> unreadableSpills = _ -> false;
 
     final Storage storage;
     final ControlLog log;

@@ -28,6 +28,9 @@ public final class Inbox extends BlockQueue {
     /** Keeping a shorter segment packed would cost more than unpacking it does. */
     private static final int LEAST_PACKED_WORDS = 64;
 
+    /** Credit may be given so many words before it is due. */
+    private static final int EARLY_CREDIT_WORDS = ChannelTable.LEAST_WINDOW_WORDS / 4;
+
     private static final int NOBODY = -1;
 
     private final ChannelTable table;
@@ -51,6 +54,9 @@ public final class Inbox extends BlockQueue {
 
     /** The sender gets more credit once words have been consumed up to here. */
     long creditAt = ChannelTable.LEAST_WINDOW_WORDS / 2;
+
+    /** Whether that is so near that the credit should go with any other for the sender's shard. */
+    boolean awaitsCompany;
 
     /** The limit of the last credit that this incarnation sent to another shard, if any, and when it did. */
     long invited;
@@ -184,6 +190,11 @@ public final class Inbox extends BlockQueue {
         return rows;
     }
 
+    /** Reads a field from each of its cache lines. */
+    long touch() {
+        return head + consumed + (delay == null ? 0 : 1);
+    }
+
     Channel channel() {
         return new Channel(sender, receiver, replies);
     }
@@ -265,16 +276,10 @@ public final class Inbox extends BlockQueue {
             List<Cell> mentioned) {
         int length = (int) in.unsigned();
         int packedBytes = in.getInt();
-        long overlap = received - start;
-        if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
-            table.creditReplay(this);
-        }
+        long overlap = overlapWith(start, positions);
         if (overlap > positions) {
             in.seek(in.position() + packedBytes);
             return false;
-        }
-        if (overlap < 0) {
-            throw new DivergenceException(channel(), "some of its messages are missing");
         }
         if (overlap > 0) {
             takeAfterRepeats(start, startHash, length, in);
@@ -287,7 +292,47 @@ public final class Inbox extends BlockQueue {
             mention(mentioned);
         }
         arrived(positions - overlap);
+        if (consumed == start + overlap) {
+            takeLeadingMarks();
+        }
         return overlap < positions;
+    }
+
+    /** As {@link #take}, for a mark that has come alone. */
+    boolean takeMark(long start, long startHash, long key) {
+        long overlap = overlapWith(start, Entry.MARK_WORDS);
+        long endHash = startHash + StreamHash.ofMark(key, start);
+        if (overlap == 0) {
+            requireHash(startHash);
+            hash = endHash;
+            takeMark(key);
+        } else if (overlap <= Entry.MARK_WORDS) {
+            requireHash(endHash);
+            arrived(0);
+        }
+        return overlap == 0;
+    }
+
+    /** Takes a new mark, which needs to queue only behind other entries. */
+    void takeMark(long key) {
+        if (isEmpty() && !discarding) {
+            lastKey = key;
+            arrived(Entry.MARK_WORDS);
+            consume(Entry.MARK_WORDS);
+        } else {
+            int first = extend(Entry.MARK_WORDS);
+            Entry.setMark(blocks.array(tail), first, key);
+            arrived(Entry.MARK_WORDS);
+        }
+    }
+
+    void giveCredit() {
+        group.changed = true;
+        awaitsCompany = false;
+        creditAt = consumed + table.credit(this, consumed);
+        if (discarding) {
+            table.tellOfHalt(this);
+        }
     }
 
     /** Compares what the sender has sent, up to the end of what has come. */
@@ -322,6 +367,26 @@ public final class Inbox extends BlockQueue {
     void requireNoneLost() {
         if (isEmpty() && consumed != received) {
             throw new InternalError((received - consumed) + " words of " + channel() + " came, and were never served");
+        }
+    }
+
+    /** Returns how far past the start of so many positions the words that have come already reach, and sees to a replay's credit. */
+    private long overlapWith(long start, int positions) {
+        long overlap = received - start;
+        if (overlap < 0) {
+            throw new DivergenceException(channel(), "some of its messages are missing");
+        }
+        if (overlap > 0 && mayLackCredit(start, overlap > positions)) {
+            table.creditReplay(this);
+        }
+        return overlap;
+    }
+
+    /** A merge may not look at this sender for long, and its marks would meanwhile be in every checkpoint. */
+    private void takeLeadingMarks() {
+        while (at < end && array()[at] == Entry.MARK_HEADER) {
+            lastKey = Words.getLong(array(), at + 1);
+            removeEntry(at + Entry.MARK_WORDS);
         }
     }
 
@@ -422,11 +487,8 @@ public final class Inbox extends BlockQueue {
             rows = BlockPool.NONE;
             rowWords = 0;
         }
-        if (consumed >= creditAt) {
-            creditAt = consumed + table.credit(this, consumed);
-            if (discarding) {
-                table.tellOfHalt(this);
-            }
+        if (consumed >= creditAt - (awaitsCompany ? 0 : EARLY_CREDIT_WORDS)) {
+            table.reviewCredit(this);
         }
     }
 }

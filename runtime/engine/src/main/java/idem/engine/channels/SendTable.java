@@ -46,6 +46,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     private @Nullable Caller caller;
     private long callerId;
+    private @Nullable ChannelTap tap;
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private final List<Outbox> writtenRemotely = new ArrayList<>();
 
@@ -76,6 +77,11 @@ public final class SendTable extends CursorPages implements Senders {
         caller = object;
         callerId = id;
         writerId = Thread.currentThread().threadId();
+    }
+
+    /** Has what is written from now on shown to a tap, or to none. Nothing may have been written in this turn. */
+    public void tap(@Nullable ChannelTap next) {
+        tap = next;
     }
 
     /** Moves what was written to receivers of this shard. No entry may be open, at either end. */
@@ -281,6 +287,9 @@ public final class SendTable extends CursorPages implements Senders {
     void joinTurn(Outbox outbox) {
         if (!outbox.isInTurn) {
             outbox.isInTurn = true;
+            if (tap != null) {
+                outbox.writtenBeforeTurn = outbox.written();
+            }
             (isLocal(outbox) ? writtenLocally : writtenRemotely).add(outbox);
             if (outbox.receiver() == callerId && !outbox.replies) {
                 caller().calledItself();
@@ -312,22 +321,32 @@ public final class SendTable extends CursorPages implements Senders {
         entryWriters.get(--openEntries).close();
     }
 
-    private static void leaveTurn(Outbox outbox) {
+    private void leaveTurn(Outbox outbox) {
         outbox.closeCursor();
+        if (tap != null) {
+            tap.read(outbox);
+        }
         outbox.isInTurn = false;
     }
 
     private void deliver(Outbox outbox) {
-        long last = outbox.closeTail();
-        long first = outbox.detach();
-        if (first == 0) {
+        if (outbox.hasLoneMark()) {
+            inboxOf(outbox).takeMark(outbox.takeLoneMark());
             return;
         }
+        long last = outbox.closeTail();
+        long first = outbox.detach();
+        if (first != 0) {
+            long positions = outbox.written() - outbox.position;
+            outbox.position += positions;
+            inboxOf(outbox).takeBlocks(first, last, positions);
+        }
+    }
+
+    private Inbox inboxOf(Outbox outbox) {
         if (outbox.localInbox == null) {
             outbox.localInbox = deliveries.receiving(outbox.channel);
         }
-        long positions = outbox.written() - outbox.position;
-        outbox.position += positions;
-        outbox.localInbox.takeBlocks(first, last, positions);
+        return outbox.localInbox;
     }
 }

@@ -4,10 +4,10 @@ import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
-import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
@@ -47,7 +47,7 @@ public final class Coordinator {
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
-    private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final ChurnDetector churn = new ChurnDetector();
     private final OutageTimer outage = new OutageTimer();
 
@@ -62,6 +62,13 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
+    private boolean mayFinish = true;
+
+    /** It is null until {@link #survey} is first called. */
+    private @Nullable HistorySurvey survey;
+
+    private @Nullable SpotChecks spotChecks;
+    private boolean logsTurns;
 
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
@@ -86,6 +93,47 @@ public final class Coordinator {
     /** Has {@code action} told why, instead of the run being failed, when no placement has room for it. Other runs may be to blame. */
     public synchronized void whenOutOfMemory(Function<String, CompletableFuture<?>> action) {
         memory.whenOutOfMemory(action);
+    }
+
+    /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
+    public synchronized void setBystanders(List<Member> nodes) {
+        pool.setBystanders(nodes);
+    }
+
+    /** While it may not, a run that has ended keeps its shards, and only gathers its {@link #outcome}. */
+    public synchronized void setMayFinish(boolean may) {
+        mayFinish = may;
+    }
+
+    /** Says whether the run has ended, and every shard has said how. */
+    public synchronized boolean hasOutcome() {
+        return known != null && outcomes.parts() == known.course().shards().size();
+    }
+
+    /** Call it only if it {@link #hasOutcome}. */
+    public synchronized Outcome outcome() {
+        return outcomes.outcome();
+    }
+
+    /** Has the shards remember their latest turns, for {@link #survey}. Call it before the first update. */
+    public synchronized void logTurns() {
+        logsTurns = true;
+    }
+
+    /** Asks the shards how far their objects have got, and about their turns until some time. Call it until it has all their answers. */
+    public synchronized Optional<HistorySurvey.Findings> survey(long untilUs) {
+        if (known == null) {
+            return Optional.empty();
+        }
+        if (survey == null) {
+            survey = new HistorySurvey(known.course().shards().size(), untilUs);
+        }
+        return survey.advance(known.state(), network, nanoClock.getAsLong());
+    }
+
+    /** Has samples of the run replayed from now on, and fails it if one comes out otherwise. */
+    public synchronized void spotCheck(SpotChecks.Machines machines, SpotChecks.Budget budget) {
+        spotChecks = new SpotChecks(network, pool, machines, budget, nanoClock.getAsLong());
     }
 
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
@@ -115,7 +163,9 @@ public final class Coordinator {
         latestCourse = course;
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
-            int previous = known == null ? course.epoch() : known.epoch().number();
+            int previous = known == null
+                    ? course.epoch()
+                    : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
@@ -128,15 +178,24 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            var views = new Views(state, pool.live(), !pool.away().isEmpty());
+            var views = new Views(state, pool.hosts(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
-            broadcaster.announce(views, previous, checkpointWanted);
+            if (logsTurns) {
+                pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
+            }
+            // Hosts can do nothing for a run without owners, and their answers would hold up the view that they need.
+            if (known.isPlaced()) {
+                broadcaster.announce(views, previous, checkpointWanted);
+            }
+        }
+        if (spotChecks != null && !course.ended()) {
+            spotChecks.advance(known.epoch().owners(), nanoClock.getAsLong());
         }
         decide(known);
-        mover.lendTasks(known);
+        mover.chooseBorrowers(known);
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -150,6 +209,17 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
+            case Report.Replayed replayed -> {
+                if (spotChecks != null) {
+                    spotChecks.hear(node, replayed, known.epoch().owners());
+                }
+            }
+            case Report.Histories soFar -> {
+                if (survey != null) {
+                    survey.hear(soFar);
+                }
+            }
+            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -183,6 +253,9 @@ public final class Coordinator {
 
     private void hear(EpochContext now, int node, Report.Status status) {
         pool.hear(node, status);
+        if (spotChecks != null) {
+            spotChecks.hear(status);
+        }
         now.epoch().hear(node, status, network);
         results.hear(node, status, now.epoch().owners());
         mover.hear(now, node, status);
@@ -194,9 +267,6 @@ public final class Coordinator {
             broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
-            if (status.exposure().ahead()) {
-                scheduler.heardAhead(node);
-            }
         }
         if (now.epoch().isComplete()) {
             decide(now);
@@ -211,12 +281,14 @@ public final class Coordinator {
         if (!lost) {
             pool.judge(now.epoch().owners());
         }
-        if (now.epoch().owners().contains(Owner.NOBODY.node())) {
+        Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
+        if (alarm.isPresent()) {
+            proposer.decide(new RunCommand.Fail(alarm.get()));
+        } else if (!now.isPlaced()) {
             mover.start(now);
         } else if (lost) {
-            long nowNs = nanoClock.getAsLong();
-            scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
+            scheduler.lost(nanoClock.getAsLong());
+            mover.recover(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {
@@ -236,7 +308,7 @@ public final class Coordinator {
     private void finish(ExecutionState course) {
         if (outcomes.parts() < course.shards().size()) {
             outcomes.ask(course.shards(), network, nanoClock.getAsLong());
-        } else {
+        } else if (mayFinish) {
             Outcome outcome = outcomes.outcome();
             proposer.attempt(() -> blobs.putDurable(
                             RecordCodec.of(Outcome.class).encode(outcome))
@@ -277,10 +349,7 @@ public final class Coordinator {
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
         }
-        scheduler.completed(
-                nanoClock.getAsLong(),
-                now.epoch().longestSnapshotNs(),
-                now.epoch().busyShares(pool.coresByNode()).getMax());
+        scheduleAfter(now.epoch());
         proposeCommit(now, RunCommand.Verdict.MOVING);
     }
 
@@ -295,7 +364,7 @@ public final class Coordinator {
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
-            scheduler.completed(nanoClock.getAsLong(), now.epoch().longestSnapshotNs(), busy.getMax());
+            scheduleAfter(now.epoch());
         }
         RunCommand.Verdict verdict = termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
@@ -309,12 +378,26 @@ public final class Coordinator {
         }
     }
 
+    private void scheduleAfter(OpenEpoch complete) {
+        scheduler.completed(
+                nanoClock.getAsLong(),
+                complete.longestSnapshotNs(),
+                complete.costNs(pool.coresByNode()),
+                complete.busyShares(pool.coresByNode()).getMax());
+    }
+
     private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {
         long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
         churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
         proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
+    }
+
+    private void abandon(ExecutionState course, int checkpointEpoch) {
+        if (course.checkpointEpoch() == checkpointEpoch) {
+            proposer.decide(new RunCommand.Reassign(course.epoch(), List.of()));
+        }
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {

@@ -1,6 +1,6 @@
 package idem.engine.coordinator;
 
-import idem.engine.placement.Lending;
+import idem.engine.placement.Dedication;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Member;
@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 
 /**
  * Carries out a run's placement: it asks the {@link Rebalancer} where shards belong, has their successors fetch them, and
- * proposes the moves. It also tells nodes to lend tasks. The coordinator calls it under its own lock.
+ * proposes the moves. It also tells nodes whom they may lend tasks to. The coordinator calls it under its own lock.
  */
 final class ShardMover {
     private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
@@ -30,7 +30,7 @@ final class ShardMover {
     private final LongSupplier nanoClock;
     private final Handovers handovers;
     private final Standbys standbys;
-    private final Lending lending;
+    private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
         this.network = network;
@@ -39,11 +39,15 @@ final class ShardMover {
         this.nanoClock = nanoClock;
         handovers = new Handovers(network);
         standbys = new Standbys(network, nowNs);
-        lending = new Lending(nowNs);
     }
 
     void hear(EpochContext now, int node, Report.Status status) {
-        lending.hear(node, status.lendableNs(), status.borrowedNs(), status.loads());
+        if (status.canLend() && status.borrowers() != borrowers.digest()) {
+            network.toHost(node, borrowers.toPacket());
+        }
+        if (status.crowded()) {
+            now.rebalancer().hearOfFault(nanoClock.getAsLong());
+        }
         now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()
                 .map(ShardLoad::shard)
@@ -74,10 +78,9 @@ final class ShardMover {
         }
     }
 
-    void lendTasks(EpochContext now) {
-        lending.spare(now.views().dedicated());
-        lending.plan(pool.admitted(), nanoClock.getAsLong())
-                .forEach((node, shares) -> network.toHost(node, new Direction.Lend(shares).toPacket()));
+    void chooseBorrowers(EpochContext now) {
+        borrowers = new Direction.Borrowers(
+                Dedication.borrowers(pool.admitted(), now.views().dedicated()));
     }
 
     /** Gives the shards their first owners. */
@@ -91,8 +94,7 @@ final class ShardMover {
     }
 
     /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now, long nowNs) {
-        lending.hurry(nowNs);
+    void recover(EpochContext now) {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(

@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import idem.engine.ports.Network;
+import idem.engine.replay.Sample;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.ShardEnvironment;
@@ -11,16 +12,23 @@ import idem.engine.tasks.TaskRunner;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Runs other nodes' tasks among this node's background ones. It is thread-safe. */
 final class Borrower {
     private static final System.Logger LOG = System.getLogger(Borrower.class.getName());
+
+    /** What is borrowed can't be passed on, so a node takes only enough to keep its cores busy. */
+    private static final int ENOUGH_LOANS_PER_CORE = 2;
+
+    private static final long ENOUGH_NS_PER_CORE = 750_000_000;
 
     private final Network network;
     private final ShardScheduler scheduler;
     private final AtomicLong owedNs = new AtomicLong();
     private final AtomicLong tasksRun = new AtomicLong();
     private final AtomicInteger running = new AtomicInteger();
+    private final AtomicInteger loans = new AtomicInteger();
     private volatile boolean closed;
 
     Borrower(Network network, ShardScheduler scheduler) {
@@ -28,13 +36,19 @@ final class Borrower {
         this.scheduler = scheduler;
     }
 
-    void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world) {
-        new Job(lender, loan, world).queue();
+    void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample) {
+        var job = new Job(lender, loan, world);
+        job.runner.offerTo(sample);
+        job.queue();
     }
 
     /** Estimates how long what it has borrowed will take. */
     long owedNs() {
         return owedNs.get();
+    }
+
+    boolean hasRoom(int cores) {
+        return !closed && (loans.get() < ENOUGH_LOANS_PER_CORE * cores || owedNs.get() < ENOUGH_NS_PER_CORE * cores);
     }
 
     /** Counts the workers that it has just now. */
@@ -66,11 +80,13 @@ final class Borrower {
             tasks = new Borrowing(loan, world.program());
             runner = world.newTaskRunner(tasks, this::isSliceOver);
             owedNs.addAndGet(taskNs * tasks.size());
+            loans.incrementAndGet();
         }
 
         void queue() {
             NextTask next = tasks.next();
             if (next == null) {
+                loans.decrementAndGet();
                 TaskLoan.Back back = tasks.results();
                 tasksRun.addAndGet(back.results().size());
                 network.toHost(lender, back.toPacket());
@@ -89,6 +105,7 @@ final class Borrower {
                 // If the task is to blame, it fails the run when its own shard comes to it.
                 LOG.log(Level.DEBUG, "gives up borrowed tasks", thrown);
                 owedNs.addAndGet(-taskNs * before);
+                loans.decrementAndGet();
                 return;
             } finally {
                 running.decrementAndGet();

@@ -4,6 +4,7 @@ import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
+import idem.engine.links.LogLostException;
 import idem.engine.links.Pages;
 import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
@@ -11,12 +12,15 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Threads;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
+import idem.engine.replay.Replayer;
+import idem.engine.replay.Sample;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardEnvironment;
@@ -49,6 +53,8 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final BlobRef plan;
     private final Network network;
+    private final int cores;
+    private final Lender lender;
     private final Borrower borrower;
     private final UnreachablePeers unreachablePeers;
     private final Contention contention;
@@ -62,6 +68,7 @@ public final class RunHost implements AutoCloseable {
     private final ViewAdopter adopter;
     private final Reporter reporter;
     private final Inspector inspector;
+    private final SpotChecker spotChecker;
     private final UncommittedBytes backlog;
     private final Runners runners = new Runners();
     private final Ownership ownership = new Ownership();
@@ -72,6 +79,10 @@ public final class RunHost implements AutoCloseable {
     private @Nullable OutOfMemoryError cutShort;
 
     private volatile @Nullable Consumer<String> restart;
+    private boolean logsTurns;
+
+    /** The latest epoch of which a shard here will store no checkpoint, or -1. */
+    private int declinedEpoch = -1;
 
     public RunHost(
             int node,
@@ -107,6 +118,8 @@ public final class RunHost implements AutoCloseable {
         var runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, nanoClock);
+        cores = settings.cores();
+        lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
         contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
@@ -116,6 +129,7 @@ public final class RunHost implements AutoCloseable {
         relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
+        spotChecker = new SpotChecker(node, network, nanoClock);
         var bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
@@ -151,6 +165,16 @@ public final class RunHost implements AutoCloseable {
         restart = action;
     }
 
+    /** Gives it the means to check other hosts' samples. Until then it finds nothing in them. */
+    public synchronized void useReplayer(Replayer replayer) {
+        spotChecker.use(replayer);
+    }
+
+    /** Has the shards that are here now offer their turns and tasks to a sample. */
+    public void offerTo(Sample sample) {
+        runners.tellAll(shard -> shard.offerTo(sample));
+    }
+
     /** Tells it of the heap that it shares. Until then it takes that to be endless. */
     public void useRoom(SharedHeap room) {
         starter.useRoom(room);
@@ -159,6 +183,11 @@ public final class RunHost implements AutoCloseable {
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
     public void join(UncommittedBudget others) {
         backlog.join(others);
+    }
+
+    /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
+    public void spillTo(SpillDisk disk) {
+        backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
     }
 
     public BlobRef plan() {
@@ -200,8 +229,10 @@ public final class RunHost implements AutoCloseable {
         }
         stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
         coalescer.tick();
+        spotChecker.tick();
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
+        lender.tick(taskBacklog());
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         boolean full = backlog.isFull();
@@ -277,6 +308,7 @@ public final class RunHost implements AutoCloseable {
 
     public synchronized Map<String, Long> counters() {
         Map<String, Long> counters = new HashMap<>(starter.counters());
+        counters.putAll(spotChecker.counters());
         counters.put("shards", (long) runners.size());
         counters.put("tasks_borrowed", borrower.tasksRun());
         counters.put("backlog_bytes", backlog.heldBytes());
@@ -293,6 +325,8 @@ public final class RunHost implements AutoCloseable {
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else if (action != null && cause instanceof LogLostException) {
+            action.accept(why);
         } else {
             fail(why, false);
         }
@@ -315,7 +349,21 @@ public final class RunHost implements AutoCloseable {
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
-            case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
+            case Direction.LogTurns _ -> logsTurns = true;
+            case Direction.TakeSample order -> spotChecker.begin(order).ifPresent(this::offerTo);
+            case Direction.Replay asked -> spotChecker.replay(asked, planFetch);
+            case Direction.SendHistories asked ->
+                asked.shards()
+                        .forEach(index -> runners.tell(
+                                index,
+                                shard -> network.toCoordinator(
+                                        shard.historiesSoFar(asked).toPacket())));
+            case Direction.Borrowers named -> {
+                lender.see(named);
+                reporter.see(named);
+            }
+            case Direction.AskForRoom(int asker) -> offerRoom(asker);
+            case Direction.Room room -> lender.lend(room, runners.all());
             case Direction.Successors named ->
                 named.successions()
                         .forEach(each ->
@@ -349,10 +397,27 @@ public final class RunHost implements AutoCloseable {
     private void receive(int fromNode, TaskLoan loan) {
         switch (loan) {
             case TaskLoan.Out out -> {
-                var _ = world.thenAccept(surroundings -> borrower.borrow(fromNode, out, surroundings));
+                var _ = world.thenAccept(
+                        surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
             }
-            case TaskLoan.Back back -> runners.tell(back.shard(), shard -> shard.takeBack(back));
+            case TaskLoan.Back back -> takeBack(fromNode, back);
         }
+    }
+
+    private synchronized void takeBack(int fromNode, TaskLoan.Back back) {
+        runners.tell(back.shard(), shard -> shard.takeBack(back));
+        lender.hearOfResults(fromNode);
+    }
+
+    private void offerRoom(int asker) {
+        if (borrower.hasRoom(cores)) {
+            TaskBacklog own = taskBacklog();
+            network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
+        }
+    }
+
+    private TaskBacklog taskBacklog() {
+        return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - reporter.busyCores());
     }
 
     private void see(Direction.View view) {
@@ -365,8 +430,11 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                network.dedicate(view.dedicated());
+                network.dedicate(view.spared());
                 adopter.adopt(view);
+                if (logsTurns) {
+                    runners.tellAll(Shard::logTurns);
+                }
             });
         } else {
             // A new coordinator begins by telling every host what it probably knows.
@@ -397,8 +465,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void report() {
-        reporter.report(runners.all(), borrower.owedNs(), isCrowded(), unreachablePeers.unreachable());
+        reporter.report(runners.all(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
+        if (declinedEpoch == ownership.standing().checkpointEpoch()) {
+            network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
+        }
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
@@ -436,7 +507,8 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return backlog.isHalfFull() && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
+        return (backlog.isHalfFull() || backlog.areLogsLong())
+                && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {
@@ -454,6 +526,16 @@ public final class RunHost implements AutoCloseable {
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
                 if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
+                    report();
+                }
+            }
+        }
+
+        @Override
+        public void declined(int epoch) {
+            synchronized (RunHost.this) {
+                if (!lifecycle.isClosed() && epoch > declinedEpoch) {
+                    declinedEpoch = epoch;
                     report();
                 }
             }

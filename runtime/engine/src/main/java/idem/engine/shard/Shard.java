@@ -13,16 +13,21 @@ import idem.engine.links.Header;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
+import idem.engine.replay.Sample;
 import idem.engine.run.Progress;
+import idem.engine.run.RunState;
 import idem.engine.scheduling.Demand;
 import idem.engine.scheduling.Work;
 import idem.engine.serving.ObjectInspector;
+import idem.engine.serving.ObjectSampler;
 import idem.engine.serving.OutcomeReporter;
+import idem.engine.serving.TurnLog;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Arrival;
@@ -89,14 +94,12 @@ public final class Shard {
         }
         SharedBytes body = rest != null ? rest : SharedBytes.of(packet, Header.BATCH_BYTES);
         if (parts.links.receive(packet, body.length())) {
+            checkpointer.inflow.count(body.length(), fromNode != parts.links.nodeOf(parts.index));
             parts.tracer.expect(transit);
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
-                parts.driver.fail(
-                        describe(e.channel()) + ": " + e.getMessage()
-                                + "; the program or a machine is not deterministic, and nothing more will be published",
-                        e);
+                parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
                 throw new ShardCancellation();
             }
         }
@@ -282,7 +285,7 @@ public final class Shard {
     /** Gives up whatever is being stored. */
     public void dismiss() {
         parts.results.cancel();
-
+        parts.links.close();
         var _ = checkpointer.checkpoints.close(-1);
     }
 
@@ -358,6 +361,16 @@ public final class Shard {
                 + parts.results.backlogBytes();
     }
 
+    /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file, and says whether it did. */
+    public boolean spill(SpillDisk disk) {
+        return parts.links.spill(disk, tuning().leastSpillBytes(), tuning().largeBatchBytes(), parts.driver::post);
+    }
+
+    /** Says how much its senders would send it again if it were lost or moved. Any thread may read it. */
+    public Inflow inflow() {
+        return checkpointer.inflow;
+    }
+
     /** Guesses the memory of its state, from its latest image. Any thread may call it. */
     public long stateBytes() {
         return checkpointer.stateBytes();
@@ -396,6 +409,19 @@ public final class Shard {
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
         return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
+    }
+
+    public void offerTo(Sample sample) {
+        ObjectSampler.attach(parts.population, sample);
+        slices.offerTasksTo(sample);
+    }
+
+    public void logTurns() {
+        TurnLog.attach(parts.population, parts.world.trace().clock());
+    }
+
+    public Report.Histories historiesSoFar(Direction.SendHistories asked) {
+        return OutcomeReporter.soFar(parts.index, parts.population, asked);
     }
 
     public ObjectSummary glance(Map<String, Double> coresByObject) {

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
@@ -25,6 +26,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -39,6 +41,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -75,6 +78,7 @@ public final class ClusterClient implements AutoCloseable {
     private final Calls calls;
     private final LeaderClient line;
     private final BlobClient blobs;
+    private final EarlyUploads earlyUploads;
     private final Duration patience;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
     private volatile int expectedCores;
@@ -85,6 +89,7 @@ public final class ClusterClient implements AutoCloseable {
         this.calls = new Calls(transport);
         this.line = new LeaderClient(config, calls, transport.loop(), patience);
         this.blobs = new BlobClient(transport, line.directory());
+        this.earlyUploads = new EarlyUploads(blobs);
         this.patience = patience;
     }
 
@@ -132,13 +137,18 @@ public final class ClusterClient implements AutoCloseable {
         return line.status();
     }
 
-    /** Finds the leader, and has it begin to check a program's code as soon as that is known. It only saves time. */
-    public void sendAhead(CompletableFuture<Originals> code) {
+    /**
+     * Finds the leader, and has it begin to check a program's code as soon as that is known. Then it stores the {@code files} that the
+     * wiring hands to objects, as they come, until this client's first submission begins. It only saves time.
+     */
+    public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files)
+            throws InterruptedException {
         status();
         byte[] originals = SecondCheck.encode(code.join());
         if (originals.length <= Request.BeginCheck.MOST_BYTES) {
             line.tell(new Request.BeginCheck(originals));
         }
+        earlyUploads.storeUntilTaken(files);
     }
 
     /** Waits until at least {@code count} nodes are live. */
@@ -165,7 +175,13 @@ public final class ClusterClient implements AutoCloseable {
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
         return submit(
-                UUID.randomUUID(), RunOptions.NONE, name, program, jar, () -> new InputHashes(inputHashes), _ -> {});
+                UUID.randomUUID(),
+                RunOptions.NONE.with(Checks.SPOT),
+                name,
+                program,
+                jar,
+                () -> new InputHashes(inputHashes),
+                _ -> {});
     }
 
     /**
@@ -185,7 +201,9 @@ public final class ClusterClient implements AutoCloseable {
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
         int[] cores = coresByNode();
-        try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
+        try (Uploads uploads = earlyUploads.take()) {
+            uploads.input().onProgress(onProgress);
+            uploads.input().add(program.input());
             return submit(
                     identity,
                     program,
@@ -445,6 +463,7 @@ public final class ClusterClient implements AutoCloseable {
 
     @Override
     public void close() {
+        earlyUploads.giveUp().ifPresent(hashes -> line.tell(new Request.GiveUp(hashes)));
         blobs.close();
         transport.close();
     }

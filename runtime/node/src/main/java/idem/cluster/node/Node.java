@@ -46,6 +46,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +58,22 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
 
     private final ProgramCache programs = new ProgramCache();
+    private final ReplayProcess replays = new ReplayProcess();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
     private final Workers workers;
     private final UncommittedBudget backlogs = new UncommittedBudget();
+    private final HostSettings limits;
+    private final ExecutorService spillWriter = new ThreadPoolExecutor(
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("spill").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final SpillFolder spills;
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
@@ -68,7 +83,7 @@ public final class Node implements AutoCloseable {
 
     private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
-    private volatile @Nullable String disabledClass;
+    private volatile @Nullable String reasonToRestart;
 
     /**
      * Prepares the data folder of one of a new cluster's founders. The cluster begins once its first voters have all been
@@ -104,7 +119,8 @@ public final class Node implements AutoCloseable {
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
                 data.enter(noted);
             }
-            int threads = Math.clamp(settings.cores() / 4, 1, 8);
+            // A virtual machine may spend several ns on each byte, so a fast link needs many cores.
+            int threads = settings.cores() < 8 ? 1 : Math.min(settings.cores() / 2, 8);
             transport = Transport.listen(
                     settings.config().in(data.era()),
                     settings.address(),
@@ -131,6 +147,8 @@ public final class Node implements AutoCloseable {
         this.data = data;
         this.transport = transport;
         workers = new Workers(settings.cores(), System::nanoTime);
+        limits = HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
+        spills = data.openSpills(limits.spillBytes(), spillWriter, System::nanoTime);
         var who = new NodeIdentity(
                 transport.self().life(),
                 data.identity().folder(),
@@ -138,7 +156,8 @@ public final class Node implements AutoCloseable {
                 settings.machine(),
                 settings.cores(),
                 settings.worker(),
-                settings.zone());
+                settings.zone(),
+                TwinJvm.isThisOne());
         Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
@@ -168,7 +187,7 @@ public final class Node implements AutoCloseable {
                 workers.suspects(),
                 System::nanoTime);
         checks = new CheckQueue(settings.ownsProcess());
-        warmUp = new WarmUp(settings.config(), member, this::newHost);
+        warmUp = new WarmUp(settings, member, checks, this::newHost);
 
         transport.addListener(machine);
         member.membership().alsoSeekAt(machine.notes.knownNodes());
@@ -225,19 +244,19 @@ public final class Node implements AutoCloseable {
     public void close() throws IOException {
         warmUp.close();
         checks.close();
+        replays.close();
         watchdog.close();
         transport.close();
         member.close();
 
         workers.close();
+        spillWriter.shutdown();
         input.close();
         data.close();
     }
 
-    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+    private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache cache) {
         RunWorkers share = workers.share();
-        HostSettings limits =
-                HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
         Consumer<LogMessage> log = logs.sinkOf(run);
         NodeInput.Session files = input.open(blobs);
         RunHost host = new RunHost(
@@ -249,9 +268,11 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> programs.load(code, log, files::readerOf));
+                code -> cache.load(code, log, files::readerOf));
+        SpillFolder.Session spilled = spills.open();
         if (settings.ownsProcess()) {
-            host.whenRestartIsNeeded(why -> disabledClass = why);
+            host.whenRestartIsNeeded(why -> reasonToRestart = why);
+            host.spillTo(spilled);
         }
         host.join(backlogs);
         host.useRoom(workers.roomOf(share));
@@ -262,6 +283,7 @@ public final class Node implements AutoCloseable {
                 new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> {
             files.close();
+            spilled.close();
             workers.forget(run, share);
         });
     }
@@ -295,12 +317,22 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
+        counters.put("spilled_bytes", spills.everWrittenBytes());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore().or(member.seats()::lostLock).or(() -> Optional.ofNullable(disabledClass));
+        return workers.lostCore()
+                .or(member.seats()::lostLock)
+                .or(() -> Optional.ofNullable(reasonToRestart))
+                .or(this::spillsInTheWay);
+    }
+
+    /** Only a commit frees spilled logs, and that may be waiting for their room. */
+    private Optional<String> spillsInTheWay() {
+        return Optional.of("its disk is full, and holds messages that only a checkpoint would free")
+                .filter(_ -> spills.isStale() && member.hasUnwritableDisk());
     }
 
     private final class RealMachine implements Machine, LinkListener {
@@ -384,7 +416,9 @@ public final class Node implements AutoCloseable {
         @Override
         public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
             warmUp.close();
-            return newHost(run, node, plan, network, blobs);
+            Hosted hosted = newHost(run, node, plan, network, blobs, programs);
+            hosted.host().useReplayer(replays);
+            return hosted;
         }
 
         /** What waits for shards, or asks the file system, leaves the network's thread. */

@@ -3,6 +3,8 @@ package idem.cluster.node;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.transport.Service;
 import idem.engine.coordinator.Coordinator;
+import idem.engine.coordinator.SpotChecks;
+import idem.engine.plan.ProgramCache;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -24,20 +26,39 @@ final class WarmUpRun {
 
     /** Must be what makes the node's other hosts, since compiled code is thrown away when it meets other classes. */
     interface HostFactory {
-        Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
+        Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache programs);
+    }
+
+    private record OneMachine() implements SpotChecks.Machines {
+        @Override
+        public String machineOf(int node) {
+            return "";
+        }
+
+        @Override
+        public String describe(int node) {
+            return "this machine";
+        }
+
+        @Override
+        public boolean leads(int node) {
+            return false;
+        }
     }
 
     private final WarmUpNetwork stage;
     private final HostFactory factory;
+    private final ProgramCache programs;
     private final long run;
     private final MemoryBlobs blobs = new MemoryBlobs();
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final Coordinator coordinator;
     private RunState state;
 
-    WarmUpRun(WarmUpNetwork stage, HostFactory factory, Submission submission, int number) {
+    WarmUpRun(WarmUpNetwork stage, HostFactory factory, ProgramCache programs, Submission submission, int number) {
         this.stage = stage;
         this.factory = factory;
+        this.programs = programs;
         // The machine knows each host by a run's id, and no real run has one of these.
         run = Long.MAX_VALUE / 2 + (long) number * (stage.members().size() + 1);
         List<BlobRef> packs = submission.packs().stream().map(blobs::put).toList();
@@ -45,6 +66,8 @@ final class WarmUpRun {
                 .along(submission.line());
         coordinator = new Coordinator(
                 stage.networkOf(stage.members().getFirst(), run), blobs, this::propose, System::nanoTime);
+        // Or a node's first sample would be slow, and would throw away the compiled code that it is taken in.
+        coordinator.spotCheck(new OneMachine(), SpotChecks.Budget.ENDLESS);
     }
 
     /**
@@ -70,8 +93,8 @@ final class WarmUpRun {
     }
 
     private Hosted host(Member member) {
-        Hosted hosted =
-                factory.host(run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs);
+        Hosted hosted = factory.host(
+                run + member.node(), member.node(), state.plan(), stage.networkOf(member, run), blobs, programs);
         stage.transportOf(member).onTimedMessage(Service.HOST, (_, label, packet, transit) -> {
             if (label.run() == run) {
                 hosted.host().receive(label.fromNode(), packet, transit);
