@@ -18,7 +18,7 @@ import java.util.Set;
  * </pre>
  *
  * So hosts keep saying how long a replay would take, and the call comes early enough for its commit to bound that. Only
- * checkpoints that are too dear for it come later. They are dearer, and a replay is cheaper, while most nodes have tasks
+ * checkpoints that are too dear for it come later, as the {@link CheckpointBudget} allows. They are dearer, and a replay is cheaper, while most nodes have tasks
  * to get on with.
  */
 final class CheckpointScheduler {
@@ -45,6 +45,7 @@ final class CheckpointScheduler {
     private static final long MOST_REPLAY_WITH_HUBS_NS = 3 * MOST_REPLAY_NS;
 
     private final long beganNs;
+    private final CheckpointBudget budget;
     private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
 
@@ -60,6 +61,7 @@ final class CheckpointScheduler {
 
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
+        budget = new CheckpointBudget(nowNs);
         earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
         calledNs = nowNs;
         committedCallNs = nowNs;
@@ -83,9 +85,11 @@ final class CheckpointScheduler {
      * scarce, for all the time that they took. Sizes say little: on a small machine most of that goes on packets, files
      * and code that is run too seldom to be compiled.
      *
+     * @param costNs as in {@link CheckpointBudget#observe}
      * @param busiestNode the share of its cores that the busiest node's shards had used
      */
-    void completed(long nowNs, long longestSnapshotNs, double busiestNode) {
+    void completed(long nowNs, long longestSnapshotNs, long costNs, double busiestNode) {
+        budget.observe(costNs);
         tookNs = nowNs - calledNs;
         committedCallNs = calledNs;
         earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
@@ -108,7 +112,8 @@ final class CheckpointScheduler {
     void heard(long nowNs, int node, long replayNs) {
         earliestWithHubsNs = replayNs > MOST_REPLAY_WITH_HUBS_NS ? nowNs : earliestWithHubsNs;
         double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
-        double leftNs = (double) (MOST_REPLAY_NS - replayNs) / growth - (double) tookNs;
+        long mostReplayNs = Math.max(MOST_REPLAY_NS, budget.toleratedReplayNs(nowNs, growth));
+        double leftNs = (double) (mostReplayNs - replayNs) / growth - (double) tookNs;
         replayDueNsByNode.put(node, nowNs + (long) Math.min(leftNs, (double) (latestNs - nowNs)));
     }
 
@@ -122,6 +127,7 @@ final class CheckpointScheduler {
      * But it is put off only once, or a series of faults could undo all progress.
      */
     void lost(long nowNs) {
+        budget.lost(nowNs);
         if (!putOff) {
             putOff = true;
             earliestNs = nowNs + RECOVERY_NS;
@@ -131,6 +137,7 @@ final class CheckpointScheduler {
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
+                && nowNs - committedCallNs >= budget.leastIntervalNs(nowNs)
                 && (!hasHubs || nowNs - earliestWithHubsNs >= 0)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));

@@ -215,6 +215,7 @@ public final class Coordinator {
                     survey.hear(soFar);
                 }
             }
+            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -262,9 +263,6 @@ public final class Coordinator {
             broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
-            if (status.exposure().ahead()) {
-                scheduler.heardAhead(node);
-            }
         }
         if (now.epoch().isComplete()) {
             decide(now);
@@ -347,10 +345,7 @@ public final class Coordinator {
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
         }
-        scheduler.completed(
-                nanoClock.getAsLong(),
-                now.epoch().longestSnapshotNs(),
-                now.epoch().busyShares(pool.coresByNode()).getMax());
+        scheduleAfter(now.epoch());
         proposeCommit(now, RunCommand.Verdict.MOVING);
     }
 
@@ -365,7 +360,7 @@ public final class Coordinator {
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
-            scheduler.completed(nanoClock.getAsLong(), now.epoch().longestSnapshotNs(), busy.getMax());
+            scheduleAfter(now.epoch());
         }
         RunCommand.Verdict verdict = termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
@@ -379,12 +374,26 @@ public final class Coordinator {
         }
     }
 
+    private void scheduleAfter(OpenEpoch complete) {
+        scheduler.completed(
+                nanoClock.getAsLong(),
+                complete.longestSnapshotNs(),
+                complete.costNs(pool.coresByNode()),
+                complete.busyShares(pool.coresByNode()).getMax());
+    }
+
     private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {
         long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
         churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
         proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
+    }
+
+    private void abandon(ExecutionState course, int checkpointEpoch) {
+        if (course.checkpointEpoch() == checkpointEpoch) {
+            proposer.decide(new RunCommand.Reassign(course.epoch(), List.of()));
+        }
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {

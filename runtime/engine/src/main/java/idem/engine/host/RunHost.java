@@ -4,6 +4,7 @@ import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
+import idem.engine.links.LogLostException;
 import idem.engine.links.Pages;
 import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
@@ -11,6 +12,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Threads;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
@@ -78,6 +80,9 @@ public final class RunHost implements AutoCloseable {
 
     private volatile @Nullable Consumer<String> restart;
     private boolean logsTurns;
+
+    /** The latest epoch of which a shard here will store no checkpoint, or -1. */
+    private int declinedEpoch = -1;
 
     public RunHost(
             int node,
@@ -178,6 +183,11 @@ public final class RunHost implements AutoCloseable {
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
     public void join(UncommittedBudget others) {
         backlog.join(others);
+    }
+
+    /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
+    public void spillTo(SpillDisk disk) {
+        backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
     }
 
     public BlobRef plan() {
@@ -315,6 +325,8 @@ public final class RunHost implements AutoCloseable {
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else if (action != null && cause instanceof LogLostException) {
+            action.accept(why);
         } else {
             fail(why, false);
         }
@@ -455,6 +467,9 @@ public final class RunHost implements AutoCloseable {
     private void report() {
         reporter.report(runners.all(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
+        if (declinedEpoch == ownership.standing().checkpointEpoch()) {
+            network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
+        }
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
@@ -492,7 +507,8 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return backlog.isHalfFull() && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
+        return (backlog.isHalfFull() || backlog.areLogsLong())
+                && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {
@@ -510,6 +526,16 @@ public final class RunHost implements AutoCloseable {
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
                 if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
+                    report();
+                }
+            }
+        }
+
+        @Override
+        public void declined(int epoch) {
+            synchronized (RunHost.this) {
+                if (!lifecycle.isClosed() && epoch > declinedEpoch) {
+                    declinedEpoch = epoch;
                     report();
                 }
             }

@@ -13,6 +13,7 @@ class CheckpointSchedulerTest {
     private final CheckpointScheduler scheduler = new CheckpointScheduler(0);
     private long nowMs = 60_000;
     private long calledMs;
+    private long costMs;
 
     @Test
     void restsTwentyTimesAsLongAsTheCheckpointsTook() {
@@ -71,6 +72,36 @@ class CheckpointSchedulerTest {
     }
 
     @Test
+    void dearCheckpointsTakeATenthOfACalmRunAtMost() {
+        nowMs = 2_000;
+        costMs = 1_000;
+        checkpoint(1_000, 10, 1);
+        assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(9_000);
+    }
+
+    @Test
+    void aReplayMayTakeAsLongAsTwentyDearCheckpoints() {
+        costMs = 400;
+        checkpoint(1_000, 10, 1);
+        assertThat((1_000 + restMs(sinceMs -> sinceMs / 2) + 1_000) / 2).isEqualTo(8_000);
+    }
+
+    @Test
+    void lossesShortenTheIntervalToYoungsUntilTheyHaveLongStopped() {
+        for (int loss = 0; loss < 12; loss++) {
+            nowMs += 32_000;
+            scheduler.lost(nowMs * MS);
+        }
+        costMs = 1_000;
+        checkpoint(1_000, 10, 1);
+        assertThat(1_000 + restMs(sinceMs -> sinceMs)).isBetween(8_000L, 8_010L);
+
+        nowMs += 300_000;
+        checkpoint(1_000, 10, 1);
+        assertThat(1_000 + restMs(sinceMs -> sinceMs) + 1_000).isEqualTo(20_000);
+    }
+
+    @Test
     void aRunWithHubsRestsLongerUnlessItsReplayGetsVeryLong() {
         scheduler.setHasHubs(true);
         checkpoint(300, 10, 0.8);
@@ -109,7 +140,7 @@ class CheckpointSchedulerTest {
         calledMs = nowMs;
         scheduler.called(calledMs * MS);
         nowMs += tookMs;
-        scheduler.completed(nowMs * MS, snapshotMs * MS, busiestNode);
+        scheduler.completed(nowMs * MS, snapshotMs * MS, costMs * MS, busiestNode);
     }
 
     /** Waits for the next call, while a host reports its replay as a function of the time since the last. */
