@@ -9,7 +9,8 @@ package idem.examples.catloss;
  * @param lag how many periods a policy has assessed and not yet claimed
  */
 record Lookahead(int periods, int lag) {
-    private static final int MOST_LAG_PERIODS = 100;
+    /** A lag of 100 cost more, in its growth and in checkpoints, than it won back in faults. */
+    private static final int MOST_LAG_PERIODS = 24;
 
     /** An assessment that waits costs memory, which only its sampling can repay. */
     private static final int SAMPLES_PER_LAG_PERIOD = 100;
@@ -17,13 +18,16 @@ record Lookahead(int periods, int lag) {
     /** With fewer, sampling an assessment costs less than keeping it in memory and in checkpoints does. */
     private static final int LEAST_SAMPLES = 500;
 
-    private static final int BURSTS_PER_LAG = 12;
+    private static final int BURSTS_PER_LAG = 3;
 
     /** The last of these needs the index that comes with the first result, so nothing later is sent before that. */
     private static final int PERIODS_IN_STEP = 3;
 
     /** After those, and until the lag is reached, so many periods are assessed for each that is claimed. */
-    private static final int RAMP = 4;
+    private static final int RAMP = 2;
+
+    /** Bursts grow by one period for so many that have been sent. */
+    private static final int BURST_RAMP = 4;
 
     static Lookahead none(Settings settings) {
         return new Lookahead(settings.periods(), 0);
@@ -47,7 +51,7 @@ record Lookahead(int periods, int lag) {
 
     /** Returns how many periods the catalogue sends together, so that they travel in a few large packets. */
     int burstAfter(int sent) {
-        return Math.min(Math.clamp(sent / RAMP, 1, Math.max(1, lag / BURSTS_PER_LAG)), periods - sent);
+        return Math.min(Math.clamp(sent / BURST_RAMP, 1, Math.max(1, lag / BURSTS_PER_LAG)), periods - sent);
     }
 
     /**

@@ -174,7 +174,7 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            var views = new Views(state, pool.hosts(), !pool.away().isEmpty());
+            var views = new Views(state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());
@@ -201,7 +201,10 @@ public final class Coordinator {
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
             case Report.ChunksStored stored -> results.hear(node, stored);
-            case Report.Published published -> results.hear(node, published, known.course());
+            case Report.Published published -> {
+                mover.hear(known, published);
+                results.hear(node, published, known.course());
+            }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);

@@ -59,6 +59,10 @@ final class ShardMover {
         standbys.hear(node, report, now.course());
     }
 
+    void hear(EpochContext now, Report.Published published) {
+        published.traces().forEach(trace -> now.rebalancer().hear(trace, nanoClock.getAsLong()));
+    }
+
     void hear(int node, Report.Prefetched prefetched) {
         handovers.hear(node, prefetched, nanoClock.getAsLong());
     }

@@ -27,7 +27,7 @@ final class ViewBroadcaster {
 
     /** Tells every host, on the guess that it heard the last announcement. One that didn't will report so. */
     void announce(Views views, int lastAnnounced, boolean checkpointWanted) {
-        views.see(pool.live());
+        views.reviewSpared();
         pool.hosts().forEach(member -> tell(views, member.node(), lastAnnounced, checkpointWanted));
     }
 

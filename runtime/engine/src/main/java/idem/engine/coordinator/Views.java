@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import java.util.function.Supplier;
 import idem.engine.placement.Dedication;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
@@ -30,18 +31,20 @@ final class Views {
 
     private final long reportGapNs;
     private final List<Integer> dedicated;
-    private List<Integer> spared = List.of();
+    private final Supplier<List<Integer>> latestSpared;
+    private List<Integer> spared;
 
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(RunState state, List<Member> hosts, boolean shortHanded) {
+    Views(RunState state, List<Member> hosts, boolean shortHanded, Supplier<List<Integer>> latestSpared) {
         this.state = state;
         this.shortHanded = shortHanded;
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.course().nodes(), hosts);
-        see(hosts);
+        this.latestSpared = latestSpared;
+        spared = latestSpared.get();
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
@@ -49,9 +52,9 @@ final class Views {
         return dedicated;
     }
 
-    /** A new leader hears the nodes' speeds only after it has made its first views. */
-    void see(List<Member> live) {
-        spared = Dedication.sparedOf(state.line(), state.course().nodes(), live);
+    /** Which nodes are spared may change within an epoch, as when a new leader hears their speeds. */
+    void reviewSpared() {
+        spared = latestSpared.get();
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {

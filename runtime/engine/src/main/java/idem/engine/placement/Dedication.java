@@ -41,12 +41,6 @@ public final class Dedication {
         return new Dedication(line, Rebalancer.willing(live).size()).nodes(owners);
     }
 
-    /** Lists the nodes that are spared others' frames and checkpoints: the dedicated ones, and those that are {@link #tooSlow}. */
-    public static List<Integer> sparedOf(PlacementOrder line, int[] owners, List<Member> live) {
-        List<Member> willing = Rebalancer.willing(live);
-        return new Dedication(line, willing.size()).spared(owners, willing);
-    }
-
     /** Lists the {@code live} nodes that may borrow tasks. */
     public static List<Integer> borrowers(List<Member> live, List<Integer> dedicated) {
         Set<Integer> spared = Set.copyOf(dedicated);
@@ -60,10 +54,8 @@ public final class Dedication {
         return IntStream.of(shards).mapToObj(shard -> owners[shard]).toList();
     }
 
-    List<Integer> spared(int[] owners, List<Member> members) {
-        return Stream.concat(nodes(owners).stream(), tooSlow(members).stream())
-                .distinct()
-                .toList();
+    boolean isInForce() {
+        return shards.length > 0;
     }
 
     boolean covers(int shard) {
@@ -72,7 +64,7 @@ public final class Dedication {
 
     /** Lists the nodes that are given no shards, since every round of the run would wait for them. They still borrow tasks. */
     Set<Integer> tooSlow(List<Member> members) {
-        return shards.length == 0 ? Set.of() : Speeds.slowestOf(members);
+        return isInForce() ? Speeds.slowestOf(members) : Set.of();
     }
 
     /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */

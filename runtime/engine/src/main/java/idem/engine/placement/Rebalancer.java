@@ -1,5 +1,9 @@
 package idem.engine.placement;
 
+import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.TreeSet;
+import idem.engine.trace.ResultTrace;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
@@ -48,6 +52,9 @@ public final class Rebalancer {
 
     private static final int LEAST_GUARDED = 8;
 
+    /** One node in so many may be relieved of its shards for holding the run up. */
+    private static final int NODES_PER_RELIEVED = 16;
+
     /** Roughly, for comparing what shards would cost to replay and to fetch. */
     private static final double SECONDS_PER_EPOCH = 4;
 
@@ -55,6 +62,7 @@ public final class Rebalancer {
 
     private final PlacementOrder line;
     private final LoadEstimator loads;
+    private final Bottlenecks bottlenecks;
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -64,6 +72,9 @@ public final class Rebalancer {
 
     /** The nodes that have run some of the shards, and so have compiled the program. */
     private final BitSet warm = new BitSet();
+
+    /** The nodes that have been found to be {@link Bottlenecks}, and are given no more shards. */
+    private final Set<Integer> relieved = new TreeSet<>();
 
     private int[] lastOwners = {};
     private long measuredNs;
@@ -75,6 +86,7 @@ public final class Rebalancer {
 
     public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
         this.line = line;
+        bottlenecks = new Bottlenecks(nowNs);
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
         traffic = new Traffic[shards];
@@ -99,6 +111,23 @@ public final class Rebalancer {
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
         }
+    }
+
+    /** Hears what a result waited for. That matters only to a run with hubs, whose every round waits for all its nodes. */
+    public void hear(ResultTrace trace, long nowNs) {
+        if (line.dedicated().length > 0) {
+            bottlenecks.hear(trace, nowNs);
+        }
+    }
+
+    /** Lists the nodes that are spared more shards, and others' frames and checkpoints: those of hubs, and those that are too slow. */
+    public List<Integer> spared(int[] owners, List<Member> members) {
+        List<Member> willing = willing(members);
+        var dedication = new Dedication(line, willing.size());
+        return Stream.of(dedication.nodes(owners), dedication.tooSlow(willing), dedication.isInForce() ? relieved : Set.<Integer>of())
+                .flatMap(Collection::stream)
+                .distinct()
+                .toList();
     }
 
     /** Hears how much memory each shard's state took at its checkpoint. */
@@ -202,6 +231,10 @@ public final class Rebalancer {
         if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(forecast), willing);
         }
+        Map<Integer, Integer> relief = relieve(owners, willing);
+        if (!relief.isEmpty()) {
+            return relief;
+        }
         // Shards are not brought together before their sizes are known, nor once that has misled.
         var now = new Assignment(forecast);
         waitSeconds = (sized || isGathered(owners))
@@ -234,6 +267,31 @@ public final class Rebalancer {
                 .filter(member -> member.former() != member.node())
                 .forEach(member -> nodesByFormer.put(member.former(), member.node()));
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
+    }
+
+    /** Leaves each bottleneck only its heaviest shards, one for each core. That helps whether the machine is to blame or they are. */
+    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing) {
+        var dedication = new Dedication(line, willing.size());
+        if (!dedication.isInForce() || outgrewNode) {
+            return Map.of();
+        }
+        int[] staying = owners.clone();
+        List<Integer> found = bottlenecks.nodes();
+        for (Member member : willing) {
+            if (found.contains(member.node()) && relieved.size() < willing.size() / NODES_PER_RELIEVED) {
+                List<Integer> leaving = IntStream.range(0, owners.length)
+                        .filter(shard -> owners[shard] == member.node())
+                        .boxed()
+                        .sorted(Comparator.comparing(dedication::covers).thenComparingDouble(loads::coresOf).reversed())
+                        .skip(member.cores())
+                        .toList();
+                if (!leaving.isEmpty()) {
+                    relieved.add(member.node());
+                    leaving.forEach(shard -> staying[shard] = NOWHERE);
+                }
+            }
+        }
+        return Arrays.equals(owners, staying) ? Map.of() : moves(owners, choose(owners, staying, willing, Map.of()), willing);
     }
 
     private double lossSeconds(int shard) {
@@ -299,7 +357,7 @@ public final class Rebalancer {
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
     private PlacementProblem forecast(int[] present, int[] owners, List<Member> members) {
         var dedication = new Dedication(line, members.size());
-        Set<Integer> spared = outgrewNode ? Set.of() : Set.copyOf(dedication.spared(present, members));
+        Set<Integer> spared = outgrewNode ? Set.of() : Set.copyOf(spared(present, members));
         Map<Integer, Integer> positions = new HashMap<>();
         members.forEach(member -> positions.put(member.node(), positions.size()));
         List<PlacementProblem.Shard> shards = new ArrayList<>();

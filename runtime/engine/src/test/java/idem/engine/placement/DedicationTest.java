@@ -1,5 +1,8 @@
 package idem.engine.placement;
 
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.WaitKind;
+import idem.engine.trace.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.Graphs;
@@ -103,7 +106,7 @@ class DedicationTest {
 
         assertThat(apply(rebalancer.start(uneven, 0)).values()).doesNotContainAnyElementsOf(slow);
         assertThat(IntStream.of(owners).distinct()).hasSize(NODES - slow.size());
-        assertThat(Dedication.sparedOf(partition.line(), owners, uneven)).containsAll(slow);
+        assertThat(rebalancer.spared(owners, uneven)).containsAll(slow);
         assertThat(Dedication.borrowers(uneven, Dedication.nodesOf(partition.line(), owners, uneven)))
                 .containsAll(slow);
         List<Member> left =
@@ -111,6 +114,33 @@ class DedicationTest {
         assertThat(rebalancer.house(owners, left, Map.of()).values())
                 .isNotEmpty()
                 .doesNotContainAnyElementsOf(slow);
+    }
+
+    @Test
+    void aNodeThatResultsKeepWaitingForIsLeftOneShard() {
+        int slow = owners[100];
+        int once = owners[200];
+        var _ = rebalancer.improve(owners.clone(), members, 0);
+        hearOfWait(once, 0, 2_000);
+        for (int round = 0; round < 40; round++) {
+            hearOfWait(round % 2 == 0 ? slow : owners[hubs[0]], 2_000 + 80 * round, 80);
+            hearOfWait(slow, 2_040 + 80 * round, 80);
+        }
+        List<Integer> before = IntStream.of(shardsOn(slow)).boxed().toList();
+
+        Map<Integer, Integer> moves = apply(rebalancer.improve(owners.clone(), members, 6_000_000_000L));
+
+        assertThat(before).containsAll(moves.keySet());
+        assertThat(shardsOn(slow)).hasSize(1);
+        assertThat(moves.values()).doesNotHaveDuplicates();
+        assertThat(rebalancer.spared(owners, members)).contains(slow).doesNotContain(once);
+    }
+
+    private void hearOfWait(int node, long fromMs, long lengthMs) {
+        long startUs = 1000 * fromMs;
+        long endUs = startUs + 1000 * lengthMs;
+        var wait = new Span(WaitKind.CORE, node, Span.NO_NODE, "", "", startUs, endUs, endUs - startUs);
+        rebalancer.hear(new ResultTrace("", WaitKind.UNTRACED, Span.NO_NODE, startUs, List.of(wait), Map.of(), node, endUs, endUs), 1000 * endUs);
     }
 
     private Map<Integer, Integer> apply(Map<Integer, Integer> moves) {

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import java.util.stream.Stream;
 import static idem.engine.ports.ChunkedBlob.CHUNK_BYTES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -13,17 +14,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A file that looks up its hash, and those of its chunks, in a {@link HashCache}. One pass over its bytes serves both. */
 final class FingerprintedFile implements FileContent {
+    /** Whoever reads a file first waits for its beginning, and many readers want only the header there. */
+    private static final int FIRST_CHUNK_BYTES = 1 << 20;
+
     private final FileContent content;
     private final HashCache cache;
     private final List<Chunk> chunks;
 
-    /** A part of the file, as {@link InputUpload} cuts it. */
+    /** A part of the file, which {@link InputUpload} stores as one blob. */
     final class Chunk {
         private final long start;
         private @Nullable String fingerprint;
 
         private Chunk(long start) {
             this.start = start;
+        }
+
+        int size() {
+            long end = start == 0 ? FIRST_CHUNK_BYTES : (start / CHUNK_BYTES + 1) * CHUNK_BYTES;
+            return (int) (Math.min(end, content.size()) - start);
         }
 
         Optional<String> knownSha256() {
@@ -36,7 +45,7 @@ final class FingerprintedFile implements FileContent {
 
         private synchronized String fingerprint() {
             if (fingerprint == null) {
-                fingerprint = cache.fingerprinter().of(content, start, (int) Math.min(CHUNK_BYTES, size() - start));
+                fingerprint = cache.fingerprinter().of(content, start, size());
             }
             return fingerprint;
         }
@@ -45,13 +54,12 @@ final class FingerprintedFile implements FileContent {
     FingerprintedFile(FileContent content, HashCache cache) {
         this.content = content;
         this.cache = cache;
-        chunks = LongStream.range(0, Math.ceilDiv(content.size(), CHUNK_BYTES))
-                .mapToObj(index -> new Chunk(index * CHUNK_BYTES))
+        chunks = Stream.iterate(new Chunk(0), chunk -> chunk.start < content.size(), chunk -> new Chunk(chunk.start + chunk.size()))
                 .toList();
     }
 
     Chunk chunkAt(long start) {
-        return chunks.get((int) (start / CHUNK_BYTES));
+        return chunks.get(start == 0 ? 0 : 1 + (int) (start / CHUNK_BYTES));
     }
 
     @Override

@@ -126,10 +126,14 @@ final class InputUpload {
         List<Chunk> chunks = new ArrayList<>();
         for (long start = 0; start < file.size() || chunks.isEmpty(); start += chunks.getLast().size) {
             BlobRef stored = file instanceof ChunkedFile saved ? saved.chunks().get(chunks.size()) : null;
-            int size = stored != null ? stored.size() : (int) Math.min(ChunkedBlob.CHUNK_BYTES, file.size() - start);
+            int size = stored != null ? stored.size() : sizeOfChunk(file, start);
             chunks.add(new Chunk(file, start, size, stored));
         }
         return chunks;
+    }
+
+    private static int sizeOfChunk(FileContent file, long start) {
+        return file instanceof FingerprintedFile large ? large.chunkAt(start).size() : (int) Math.min(ChunkedBlob.CHUNK_BYTES, file.size() - start);
     }
 
     private Stream<Chunk> chunks() {

@@ -143,7 +143,9 @@ public final class NodeInput implements AutoCloseable {
                         cache.drop(chunk.sha256(), content);
                     }
                 }
-                if (position == 0 && index + 1 < chunks.size() && hasThoseBefore(index)) {
+                // A read of a file's very beginning may be only for its header.
+ long trigger = index == 0 ? chunk.size() / 2 : 0;
+ if (position <= trigger && trigger < position + length && index + 1 < chunks.size() && hasThoseBefore(index)) {
                     var _ = load(chunks.get(index + 1));
                 }
             }

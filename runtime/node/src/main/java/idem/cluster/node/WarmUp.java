@@ -28,7 +28,10 @@ final class WarmUp implements AutoCloseable {
 
     private static final Duration REHEARSAL = Duration.ofMillis(2_500);
 
-    /** A rehearsal that gives the compilers less to do than this is the last. */
+    /** On a slow machine, the first few run too little code to show how much there is to compile. */
+    private static final int LEAST_REHEARSALS = 10;
+
+    /** A later rehearsal that gives the compilers less to do than this is the last. */
     private static final long LEAST_COMPILING_MS = 1_000;
 
     /** On a busy machine the last may be over before its hosts have started, and so have exercised nothing. */
@@ -114,7 +117,7 @@ final class WarmUp implements AutoCloseable {
                 // Its garbage has grown old, and now is the time at which a pause holds nobody up.
                 System.gc();
                 compilation.awaitIdle(deadlineNs);
-                learns = compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
+                learns = number < LEAST_REHEARSALS || compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
             }
         }
         return results > 0

@@ -24,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 final class WarmUpRun {
     private static final long TICK_MS = 20;
 
+    /** Often enough to be compiled, and seldom enough to leave most of the time to the program. */
+    private static final SpotChecks.Budget SPOT_CHECKS = new SpotChecks.Budget(0.1, SpotChecks.Budget.ENDLESS.starts(), 0.1);
+
     /** Must be what makes the node's other hosts, since compiled code is thrown away when it meets other classes. */
     interface HostFactory {
         Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache programs);
@@ -67,7 +70,7 @@ final class WarmUpRun {
         coordinator = new Coordinator(
                 stage.networkOf(stage.members().getFirst(), run), blobs, this::propose, System::nanoTime);
         // Or a node's first sample would be slow, and would throw away the compiled code that it is taken in.
-        coordinator.spotCheck(new OneMachine(), SpotChecks.Budget.ENDLESS);
+        coordinator.spotCheck(new OneMachine(), SPOT_CHECKS);
     }
 
     /**

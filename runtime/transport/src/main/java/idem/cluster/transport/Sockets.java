@@ -49,14 +49,6 @@ final class Sockets implements AutoCloseable {
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MS = 5_000;
 
-    /**
-     * The least time before TCP sends a lost segment again. Most writes are one segment, whose loss no later one shows, and the usual
-     * 200 ms then hold up a whole run. This is just over the time for which a peer may delay its acknowledgement.
-     */
-    private static final int LEAST_RESEND_US = 50_000;
-
-    private static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
-
     private static final String CLOSED = "this end is shutting down";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
@@ -186,7 +178,6 @@ final class Sockets implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 128 << 10));
                 if (epoll) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
-                    resendSooner(channel);
                 }
                 if (tls != null) {
                     SslHandler handler = tls.newHandler(channel.alloc());
@@ -196,14 +187,6 @@ final class Sockets implements AutoCloseable {
                 channel.pipeline().addLast(connections.apply(channel.eventLoop()));
             }
         };
-    }
-
-    private static void resendSooner(Channel channel) {
-        try {
-            channel.config().setOption(TCP_RTO_MIN_US, LEAST_RESEND_US);
-        } catch (ChannelException _) {
-            // Linux has had the option only since 6.15.
-        }
     }
 
     @Override
