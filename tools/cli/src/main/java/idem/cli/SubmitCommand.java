@@ -2,12 +2,14 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.HashCache;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +68,12 @@ final class SubmitCommand extends Subcommand {
         }
 idem.verifier.Trial.mark("parsed");
         RunOptions booking = options.booking();
+        HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
+        program.use(hashes);
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
-                return submit(Candidate.toSubmit(program), booking, client);
+                return submit(Candidate.toSubmit(program), booking, client, hashes);
             }
         }
         // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
@@ -79,7 +83,7 @@ idem.verifier.Trial.mark("parsed");
                     client.sendAhead(program.passedCode(), program.keptFiles());
                     return true;
                 })) {
-            return submit(check.join(), booking, client);
+            return submit(check.join(), booking, client, hashes);
         } finally {
             program.passedCode().cancel(false);
         }
@@ -100,7 +104,8 @@ idem.verifier.Trial.mark("parsed");
         return client.results(run.id());
     }
 
-    private int submit(Candidate candidate, RunOptions booking, ClusterClient client) throws IOException {
+    private int submit(Candidate candidate, RunOptions booking, ClusterClient client, HashCache hashes)
+            throws IOException {
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
@@ -117,6 +122,7 @@ idem.verifier.Trial.mark("parsed");
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
             lastWords.replace("run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`");
             submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
+            save(hashes);
             json.nameRun(run.id(), run.identity());
             boolean isRetry = !run.identity().equals(identity.toString());
             String news = candidate.name() + " is run " + run.id() + (isRetry ? ", which had that key already" : "");
@@ -129,6 +135,17 @@ idem.verifier.Trial.mark("parsed");
             }
             stderr().println(news);
             return run.followAndReport(out, manifest, json, stderr());
+        }
+    }
+
+    /** A folder that can't be written is no reason to fail a run. */
+    private void save(HashCache hashes) {
+        try {
+            if (Files.isWritable(cluster.folder())) {
+                hashes.save();
+            }
+        } catch (IOException e) {
+            Errors.warn(stderr(), Errors.describe(e) + ", so the next submission will hash this input again");
         }
     }
 }

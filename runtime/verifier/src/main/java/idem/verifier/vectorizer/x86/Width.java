@@ -2,12 +2,8 @@ package idem.verifier.vectorizer.x86;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import idem.verifier.OptimizingCompiler;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The sets of vector instructions that kernels are compiled for. */
 public enum Width {
@@ -45,14 +41,6 @@ public enum Width {
                 || jvm.getVMOption("UseFMA").getValue().equals("false")) {
             return Optional.empty();
         }
-        return Optional.of(level > 2 && bytes >= AVX512.bytes() && hasUsualExtensions() ? AVX512 : AVX2);
-    }
-
-    private static boolean hasUsualExtensions() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.anyMatch(line -> line.contains("avx512dq") && line.contains("avx512vl"));
-        } catch (IOException _) {
-            return false;
-        }
+        return Optional.of(level > 2 && bytes >= AVX512.bytes() && Processor.HAS_USUAL_AVX512 ? AVX512 : AVX2);
     }
 }
