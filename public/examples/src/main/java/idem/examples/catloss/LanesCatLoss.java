@@ -8,11 +8,11 @@ public final class LanesCatLoss implements Program {
     @Override
     public void wire(Wiring wiring) {
         Settings settings = Settings.read(wiring.input());
-        Lookahead lookahead = Lookahead.suitedTo(settings);
+        Lookahead lookahead = new Lookahead(settings.periods(), 24, 2, 3);
         CatLoss.wire(
                 wiring,
                 settings,
                 lookahead,
-                (sampler, claimant) -> new LaggingPolicy(sampler, claimant, lookahead, true));
+                (sampler, claimant) -> new LaggingPolicy(sampler, claimant, lookahead, false));
     }
 }

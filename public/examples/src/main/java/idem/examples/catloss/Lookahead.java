@@ -8,7 +8,11 @@ package idem.examples.catloss;
  *
  * @param lag how many periods a policy has assessed and not yet claimed
  */
-record Lookahead(int periods, int lag) {
+record Lookahead(int periods, int lag, int ramp, int burstsPerLag) {
+    Lookahead(int periods, int lag) {
+        this(periods, lag, RAMP, BURSTS_PER_LAG);
+    }
+
     private static final int MOST_LAG_PERIODS = 100;
 
     /** An assessment that waits costs memory, which only its sampling can repay. */
@@ -42,12 +46,12 @@ record Lookahead(int periods, int lag) {
         if (ended <= PERIODS_IN_STEP || ended == periods) {
             return ended;
         }
-        return Math.max(ended - lag, PERIODS_IN_STEP + (ended - PERIODS_IN_STEP) / RAMP);
+        return Math.max(ended - lag, PERIODS_IN_STEP + (ended - PERIODS_IN_STEP) / ramp);
     }
 
     /** Returns how many periods the catalogue sends together, so that they travel in a few large packets. */
     int burstAfter(int sent) {
-        return Math.min(Math.clamp(sent / RAMP, 1, Math.max(1, lag / BURSTS_PER_LAG)), periods - sent);
+        return Math.min(Math.clamp(sent / RAMP, 1, Math.max(1, lag / burstsPerLag)), periods - sent);
     }
 
     /**

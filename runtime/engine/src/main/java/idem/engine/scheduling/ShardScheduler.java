@@ -36,7 +36,8 @@ public final class ShardScheduler {
     /** A shard that has nothing to replay would otherwise keep the favour, and its idle turns could starve the others. */
     private static final long FAVOUR_LAPSES_NS = 5_000_000_000L;
 
-    private static final boolean YIELDS = Trial.on("yield");
+    private static final boolean YIELDS = Trial.on("pace");
+    private long restedNs;
     private final Threads workers;
     private final LongSupplier nanoClock;
     private final Queue<Turn> waiting = new PriorityQueue<>();
@@ -233,7 +234,10 @@ public final class ShardScheduler {
         /** Says whether the running turn should end even before its slice is over. */
         public boolean areUrgentlyWanted() {
             if (YIELDS && purpose == Purpose.BACKGROUND_TASKS && waitingTurns == 0) {
-                Thread.yield();
+                if (System.nanoTime() - restedNs > 800_000) {
+                    java.util.concurrent.locks.LockSupport.parkNanos(700_000);
+                    restedNs = System.nanoTime();
+                }
             }
             return workers.areUrgentlyWanted()
                     || switch (purpose) {

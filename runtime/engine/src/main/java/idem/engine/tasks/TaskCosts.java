@@ -8,7 +8,7 @@ final class TaskCosts {
     /** Several times what it costs both ends to send a task, and each of its words. */
     private static final long LEAST_TASK_NS = 20_000;
 
-    private static final long LEAST_NS_PER_WORD = Trial.on("oldcosts") ? 500 : 200;
+    private static final long LEAST_NS_PER_WORD = Trial.on("oldcosts") ? 500 : 150;
 
     private int seen;
     private double meanNs;
