@@ -174,7 +174,8 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            var views = new Views(state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
+            var views = new Views(
+                    state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());

@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.function.Supplier;
 import idem.engine.placement.Dedication;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Tailors the state of one epoch to each host, so that telling 1,000 hosts about a few moves stays cheap. */
 final class Views {

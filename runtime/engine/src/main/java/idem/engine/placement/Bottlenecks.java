@@ -2,8 +2,8 @@ package idem.engine.placement;
 
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Span;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 

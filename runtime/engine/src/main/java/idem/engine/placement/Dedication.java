@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Keeps a machine for each of a run's {@linkplain PlacementOrder#dedicated heaviest hubs}. It is given no other shards and borrows

@@ -1,16 +1,14 @@
 package idem.engine.placement;
 
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.TreeSet;
-import idem.engine.trace.ResultTrace;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
+import idem.engine.trace.ResultTrace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Turns what one run's hosts report into forecasts for the {@link Placer}. It takes {@code owners} as a node's number for
@@ -124,7 +124,10 @@ public final class Rebalancer {
     public List<Integer> spared(int[] owners, List<Member> members) {
         List<Member> willing = willing(members);
         var dedication = new Dedication(line, willing.size());
-        return Stream.of(dedication.nodes(owners), dedication.tooSlow(willing), dedication.isInForce() ? relieved : Set.<Integer>of())
+        return Stream.of(
+                        dedication.nodes(owners),
+                        dedication.tooSlow(willing),
+                        dedication.isInForce() ? relieved : Set.<Integer>of())
                 .flatMap(Collection::stream)
                 .distinct()
                 .toList();
@@ -282,7 +285,9 @@ public final class Rebalancer {
                 List<Integer> leaving = IntStream.range(0, owners.length)
                         .filter(shard -> owners[shard] == member.node())
                         .boxed()
-                        .sorted(Comparator.comparing(dedication::covers).thenComparingDouble(loads::coresOf).reversed())
+                        .sorted(Comparator.comparing(dedication::covers)
+                                .thenComparingDouble(loads::coresOf)
+                                .reversed())
                         .skip(member.cores())
                         .toList();
                 if (!leaving.isEmpty()) {
@@ -291,7 +296,9 @@ public final class Rebalancer {
                 }
             }
         }
-        return Arrays.equals(owners, staying) ? Map.of() : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        return Arrays.equals(owners, staying)
+                ? Map.of()
+                : moves(owners, choose(owners, staying, willing, Map.of()), willing);
     }
 
     private double lossSeconds(int shard) {

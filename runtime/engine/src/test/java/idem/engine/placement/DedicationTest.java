@@ -1,13 +1,13 @@
 package idem.engine.placement;
 
-import idem.engine.trace.ResultTrace;
-import idem.engine.trace.WaitKind;
-import idem.engine.trace.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.Graphs;
 import idem.engine.partition.Partition;
 import idem.engine.ports.Member;
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.Span;
+import idem.engine.trace.WaitKind;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -140,7 +140,10 @@ class DedicationTest {
         long startUs = 1000 * fromMs;
         long endUs = startUs + 1000 * lengthMs;
         var wait = new Span(WaitKind.CORE, node, Span.NO_NODE, "", "", startUs, endUs, endUs - startUs);
-        rebalancer.hear(new ResultTrace("", WaitKind.UNTRACED, Span.NO_NODE, startUs, List.of(wait), Map.of(), node, endUs, endUs), 1000 * endUs);
+        rebalancer.hear(
+                new ResultTrace(
+                        "", WaitKind.UNTRACED, Span.NO_NODE, startUs, List.of(wait), Map.of(), node, endUs, endUs),
+                1000 * endUs);
     }
 
     private Map<Integer, Integer> apply(Map<Integer, Integer> moves) {

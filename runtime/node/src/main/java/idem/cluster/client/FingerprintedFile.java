@@ -1,6 +1,5 @@
 package idem.cluster.client;
 
-import java.util.stream.Stream;
 import static idem.engine.ports.ChunkedBlob.CHUNK_BYTES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -9,7 +8,7 @@ import idem.verifier.input.FileContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A file that looks up its hash, and those of its chunks, in a {@link HashCache}. One pass over its bytes serves both. */
@@ -54,7 +53,10 @@ final class FingerprintedFile implements FileContent {
     FingerprintedFile(FileContent content, HashCache cache) {
         this.content = content;
         this.cache = cache;
-        chunks = Stream.iterate(new Chunk(0), chunk -> chunk.start < content.size(), chunk -> new Chunk(chunk.start + chunk.size()))
+        chunks = Stream.iterate(
+                        new Chunk(0),
+                        chunk -> chunk.start < content.size(),
+                        chunk -> new Chunk(chunk.start + chunk.size()))
                 .toList();
     }
 

@@ -133,7 +133,9 @@ final class InputUpload {
     }
 
     private static int sizeOfChunk(FileContent file, long start) {
-        return file instanceof FingerprintedFile large ? large.chunkAt(start).size() : (int) Math.min(ChunkedBlob.CHUNK_BYTES, file.size() - start);
+        return file instanceof FingerprintedFile large
+                ? large.chunkAt(start).size()
+                : (int) Math.min(ChunkedBlob.CHUNK_BYTES, file.size() - start);
     }
 
     private Stream<Chunk> chunks() {

@@ -144,8 +144,11 @@ public final class NodeInput implements AutoCloseable {
                     }
                 }
                 // A read of a file's very beginning may be only for its header.
- long trigger = index == 0 ? chunk.size() / 2 : 0;
- if (position <= trigger && trigger < position + length && index + 1 < chunks.size() && hasThoseBefore(index)) {
+                long trigger = index == 0 ? chunk.size() / 2 : 0;
+                if (position <= trigger
+                        && trigger < position + length
+                        && index + 1 < chunks.size()
+                        && hasThoseBefore(index)) {
                     var _ = load(chunks.get(index + 1));
                 }
             }

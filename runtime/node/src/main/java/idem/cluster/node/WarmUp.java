@@ -117,7 +117,8 @@ final class WarmUp implements AutoCloseable {
                 // Its garbage has grown old, and now is the time at which a pause holds nobody up.
                 System.gc();
                 compilation.awaitIdle(deadlineNs);
-                learns = number < LEAST_REHEARSALS || compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
+                learns = number < LEAST_REHEARSALS
+                        || compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
             }
         }
         return results > 0

@@ -25,7 +25,8 @@ final class WarmUpRun {
     private static final long TICK_MS = 20;
 
     /** Often enough to be compiled, and seldom enough to leave most of the time to the program. */
-    private static final SpotChecks.Budget SPOT_CHECKS = new SpotChecks.Budget(0.1, SpotChecks.Budget.ENDLESS.starts(), 0.1);
+    private static final SpotChecks.Budget SPOT_CHECKS =
+            new SpotChecks.Budget(0.1, SpotChecks.Budget.ENDLESS.starts(), 0.1);
 
     /** Must be what makes the node's other hosts, since compiled code is thrown away when it meets other classes. */
     interface HostFactory {
