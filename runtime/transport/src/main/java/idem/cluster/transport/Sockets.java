@@ -6,7 +6,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -23,7 +22,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -48,14 +46,6 @@ final class Sockets implements AutoCloseable {
      * silent for as long again after the partition has healed.
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MS = 5_000;
-
-    /**
-     * The least time before TCP sends a lost segment again. Most writes are one segment, whose loss no later one shows, and the usual
-     * 200 ms then hold up a whole run. This is just over the time for which a peer may delay its acknowledgement.
-     */
-    private static final int LEAST_RESEND_US = 50_000;
-
-    private static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
 
     private static final String CLOSED = "this end is shutting down";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
@@ -186,7 +176,6 @@ final class Sockets implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 128 << 10));
                 if (epoll) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
-                    resendSooner(channel);
                 }
                 if (tls != null) {
                     SslHandler handler = tls.newHandler(channel.alloc());
@@ -196,14 +185,6 @@ final class Sockets implements AutoCloseable {
                 channel.pipeline().addLast(connections.apply(channel.eventLoop()));
             }
         };
-    }
-
-    private static void resendSooner(Channel channel) {
-        try {
-            channel.config().setOption(TCP_RTO_MIN_US, LEAST_RESEND_US);
-        } catch (ChannelException _) {
-            // Linux has had the option only since 6.15.
-        }
     }
 
     @Override
