@@ -76,7 +76,8 @@ public final class HarshSchedules {
                 usual,
                 dice.oneIn(4) ? dice.between(6, 10) : usual.machines(),
                 dice.pick(List.of(2, 5, 12, 30)),
-                new HostSettings(1, backlogBytes, tuning).withSpillBytes(usual.settings().spillBytes()),
+                new HostSettings(1, backlogBytes, tuning)
+                        .withSpillBytes(usual.settings().spillBytes()),
                 dice.between(0, 60));
     }
 
