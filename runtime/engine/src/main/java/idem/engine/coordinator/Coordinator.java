@@ -4,6 +4,7 @@ import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
@@ -47,7 +48,7 @@ public final class Coordinator {
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
-    private final OutcomeCollector outcomes = new OutcomeCollector();
+    private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final ChurnDetector churn = new ChurnDetector();
     private final OutageTimer outage = new OutageTimer();
 
@@ -59,6 +60,13 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
+    private boolean mayFinish = true;
+
+    /** It is null until {@link #survey} is first called. */
+    private @Nullable HistorySurvey survey;
+
+    private @Nullable SpotChecks spotChecks;
+    private boolean logsTurns;
 
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
@@ -83,6 +91,47 @@ public final class Coordinator {
     /** Has {@code action} told why, instead of the run being failed, when no placement has room for it. Other runs may be to blame. */
     public synchronized void whenOutOfMemory(Function<String, CompletableFuture<?>> action) {
         memory.whenOutOfMemory(action);
+    }
+
+    /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
+    public synchronized void setBystanders(List<Member> nodes) {
+        pool.setBystanders(nodes);
+    }
+
+    /** While it may not, a run that has ended keeps its shards, and only gathers its {@link #outcome}. */
+    public synchronized void setMayFinish(boolean may) {
+        mayFinish = may;
+    }
+
+    /** Says whether the run has ended, and every shard has said how. */
+    public synchronized boolean hasOutcome() {
+        return known != null && outcomes.parts() == known.course().shards().size();
+    }
+
+    /** Call it only if it {@link #hasOutcome}. */
+    public synchronized Outcome outcome() {
+        return outcomes.outcome();
+    }
+
+    /** Has the shards remember their latest turns, for {@link #survey}. Call it before the first update. */
+    public synchronized void logTurns() {
+        logsTurns = true;
+    }
+
+    /** Asks the shards how far their objects have got, and about their turns until some time. Call it until it has all their answers. */
+    public synchronized Optional<HistorySurvey.Findings> survey(long untilUs) {
+        if (known == null) {
+            return Optional.empty();
+        }
+        if (survey == null) {
+            survey = new HistorySurvey(known.course().shards().size(), untilUs);
+        }
+        return survey.advance(known.state(), network, nanoClock.getAsLong());
+    }
+
+    /** Has samples of the run replayed from now on, and fails it if one comes out otherwise. */
+    public synchronized void spotCheck(SpotChecks.Machines machines, SpotChecks.Budget budget) {
+        spotChecks = new SpotChecks(network, pool, machines, budget, nanoClock.getAsLong());
     }
 
     /** As {@link #update(RunState, List, List)}, where no node is absent. */
@@ -124,12 +173,18 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            var views = new Views(state, pool.live(), !pool.away().isEmpty());
+            var views = new Views(state, pool.hosts(), !pool.away().isEmpty());
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHasHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
+            if (logsTurns) {
+                pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
+            }
             broadcaster.announce(views, previous, checkpointWanted);
+        }
+        if (spotChecks != null && !course.ended()) {
+            spotChecks.advance(known.epoch().owners(), nanoClock.getAsLong());
         }
         decide(known);
         mover.lendTasks(known);
@@ -146,6 +201,16 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
+            case Report.Replayed replayed -> {
+                if (spotChecks != null) {
+                    spotChecks.hear(node, replayed, known.epoch().owners());
+                }
+            }
+            case Report.Histories soFar -> {
+                if (survey != null) {
+                    survey.hear(soFar);
+                }
+            }
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -179,6 +244,9 @@ public final class Coordinator {
 
     private void hear(EpochContext now, int node, Report.Status status) {
         pool.hear(node, status);
+        if (spotChecks != null) {
+            spotChecks.hear(status);
+        }
         now.epoch().hear(node, status, network);
         results.hear(node, status, now.epoch().owners());
         mover.hear(now, node, status);
@@ -207,7 +275,10 @@ public final class Coordinator {
         if (!lost) {
             pool.judge(now.epoch().owners());
         }
-        if (now.epoch().owners().contains(Owner.NOBODY.node())) {
+        Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
+        if (alarm.isPresent()) {
+            proposer.decide(new RunCommand.Fail(alarm.get()));
+        } else if (now.epoch().owners().contains(Owner.NOBODY.node())) {
             mover.start(now);
         } else if (lost) {
             long nowNs = nanoClock.getAsLong();
@@ -232,7 +303,7 @@ public final class Coordinator {
     private void finish(ExecutionState course) {
         if (outcomes.parts() < course.shards().size()) {
             outcomes.ask(course.shards(), network, nanoClock.getAsLong());
-        } else {
+        } else if (mayFinish) {
             Outcome outcome = outcomes.outcome();
             proposer.attempt(() -> blobs.putDurable(
                             RecordCodec.of(Outcome.class).encode(outcome))
