@@ -94,9 +94,9 @@ public final class SendTable extends CursorPages implements Senders {
         writtenLocally.clear();
     }
 
-    /** Says whether the turn has written anything that {@link #endTurn} will pass on. */
-    public boolean hasWritten() {
-        return !writtenLocally.isEmpty() || !writtenRemotely.isEmpty();
+    /** Counts the channels whose words {@link #endTurn} will pass on. */
+    public int writtenChannels() {
+        return writtenLocally.size() + writtenRemotely.size();
     }
 
     /** Passes on what the object has written in its turn. No entry may be open. */

@@ -138,7 +138,7 @@ public final class Server {
 
     /** Passes on what the turn has written. */
     private void passOn() {
-        if (!turns.isFeeding() && sends.hasWritten()) {
+        if (!turns.isFeeding() && sends.writtenChannels() > 0) {
             runAhead.passedOn();
         }
         long queuedBytes = channelTable.queuedBytes();

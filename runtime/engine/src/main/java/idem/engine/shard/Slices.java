@@ -15,6 +15,11 @@ final class Slices {
 
     private static final int LONG_METHOD_SLICES = 64;
 
+    /** A segment for each of so many channels costs about a quarter of a slice, on its whole way. */
+    private static final int CHANNELS_PER_EXTRA_SLICE = 512;
+
+    private static final int MOST_EXTRA_SLICES = 15;
+
     private final ShardParts parts;
     private final TaskRunner taskRunner;
     private final Server server;
@@ -185,12 +190,18 @@ final class Slices {
         return parts.hasAwakeObjects() || parts.tasks.hasAwaited() ? WaitKind.CORE : WaitKind.FUTURE;
     }
 
+    /** A turn that scatters requests over thousands of channels runs on, or each would get only a few at a time. */
+    private long overtimeNs() {
+        int slices = Math.min(parts.sends.writtenChannels() / CHANNELS_PER_EXTRA_SLICE, MOST_EXTRA_SLICES);
+        return slices * parts.world.tuning().sliceNs();
+    }
+
     private boolean isSliceOver() {
         parts.leaveIfDismissed();
         long nowNs = parts.nowNs();
         parts.tracer.sample(nowNs);
         long leftNs = sliceEndNs - nowNs;
-        return leftNs <= 0
+        return leftNs + overtimeNs() <= 0
                 || (!inTasks && parts.isCrowded())
                 || (leftNs < MOST_GIVEN_UP * parts.world.tuning().sliceNs() && parts.driver.isHurried());
     }
