@@ -19,27 +19,29 @@ record EventCatalogue(
     public void run() {
         List<Future<Double>> unawaited = new ArrayList<>();
         int firstUnawaited = 0;
-        var events = new Dispatch(new Events(file, settings), perils);
-        for (int sent = 0; sent < settings.periods(); ) {
-            int end = sent + lookahead.burstAfter(sent);
-            for (int period = sent; period < end; period++) {
+        var events = new Dispatch(new Events(file, settings), settings.yearsPerPeriod(), perils);
+        for (int ended = 0; ended < settings.periods(); ) {
+            int end = ended + lookahead.burstAfter(ended);
+            int dispatchEnd = lookahead.dispatchedAfter(end);
+            for (int period = events.period; period < dispatchEnd; period++) {
                 unawaited.add(group.index(period));
             }
-            for (; firstUnawaited <= lookahead.awaitedAfter(sent); firstUnawaited++) {
+            for (; firstUnawaited <= lookahead.awaitedAfter(ended); firstUnawaited++) {
                 unawaited.remove(0).get();
             }
-            for (; sent < end; sent++) {
-                Future<Double> index = unawaited.get(sent - firstUnawaited);
-                endPeriod(events.sendUntil((sent + 1) * settings.yearsPerPeriod(), index));
+            while (ended < end || events.period < dispatchEnd) {
+                if (ended == events.period) {
+                    events.sendPeriod(unawaited.get(ended - firstUnawaited));
+                } else {
+                    endPeriod(events.nextId);
+                    ended++;
+                }
             }
         }
         group.finish();
     }
 
     private void endPeriod(int nextEvent) {
-        for (Peril peril : perils) {
-            peril.endPeriod(nextEvent);
-        }
         for (Region region : regions) {
             region.endPeriod(nextEvent);
         }
@@ -51,22 +53,27 @@ record EventCatalogue(
     /** Its cursor is on the first event that it has not sent. */
     private static final class Dispatch {
         private final Events events;
+        private final int yearsPerPeriod;
         private final Peril[] perils;
         private boolean hasEvent;
-        private int id;
+        int nextId;
+        int period;
 
-        Dispatch(Events events, Peril[] perils) {
+        Dispatch(Events events, int yearsPerPeriod, Peril[] perils) {
             this.events = events;
+            this.yearsPerPeriod = yearsPerPeriod;
             this.perils = perils;
             hasEvent = events.next();
         }
 
-        /** Sends the events that happen before {@code endYear}, and returns the id of the one after them. */
-        int sendUntil(int endYear, Future<Double> index) {
+        void sendPeriod(Future<Double> index) {
+            int endYear = ++period * yearsPerPeriod;
             for (; hasEvent && events.year < endYear; hasEvent = events.next()) {
-                perils[events.peril].event(id++, events.year, events.position, events.radius, events.severity, index);
+                perils[events.peril].event(nextId++, events.year, events.position, events.radius, events.severity, index);
             }
-            return id;
+            for (Peril peril : perils) {
+                peril.endPeriod(nextId);
+            }
         }
     }
 }

@@ -51,6 +51,14 @@ record Lookahead(int periods, int lag) {
     }
 
     /**
+     * Returns for how many periods the perils have had their events, once the catalogue has {@code ended} so many. A region serves no
+     * strike until the end of its period has come. If all of them are there by then, it and its policies take the period in one go.
+     */
+    int dispatchedAfter(int ended) {
+        return lag == 0 ? Math.min(ended + 1, periods) : ended;
+    }
+
+    /**
      * Returns the period whose index the catalogue waits for before that burst, or -1 for none. When that index comes,
      * the policies still have over a burst queued. So the next need not hurry, and yet the queues stay bounded.
      */
