@@ -34,5 +34,25 @@ And since fed objects go next, a shard's queue holds mostly regions, whose first
 [The design](queues-in-blocks.md#serving) would have passed over a sender while its receivers have unserved words. That misses this case, since the policies do serve their words, and keep them.
 `RunAhead` goes by the future instead: objects in the shard are waiting for the very future that a sender's next requests carry. `night`'s policies wait for an index a hundred periods old, so its regions are not deferred.
 
-**What it costs.** The future may need the deferred objects. A deferral then ends after a second, and the next 1, 4, 16 and so on futures are exempt. By arithmetic, such a program loses five seconds in 340 rounds,
-and up to eight more each time that it turns from futures that don't need them to one that does. It must also pile up over a 16,384th of the heap in one shard, with receivers that send nothing. No example does.
+**What it costs.** The future may need the deferred objects. A deferral then ends after two of the program's rounds, but between one and eight seconds, and the next 1, 4, 16 and so on futures are exempt.
+By arithmetic, such a program meets five timeouts in 340 rounds. A fixed second, which we tried first, was too short for a crowded node whose periods took nine. It must also pile up over a 16,384th of the heap in one shard, with receivers that send nothing. No example does.
+
+## What the cuts hid
+Every cut had made the coast shorter. With all of its 15,000 regions, a peril's period no longer fits in a slice, and each slice sent about five strikes to every region. A strike then cost 500 ns on its way.
+Worse, the regions served those fragments as they came, so every policy began its period at once, and had many turns for it. *Wide* has all the regions, 150,000 policies and 14 periods.
+These ran in turn on two nodes of two cores, while the machine's other load varied threefold.
+
+| option | ns a request | the channels' share |
+| --- | --- | --- |
+| before, and **with a slice more for every 512 channels that a turn has written**, up to 16 in all | 298, 213 | 47, 33 |
+| with that, and **with the model's events sent a period before its end** too; twice | 213, 256; 266, 233 | 33, 33; 43, 32 |
+| the same, as a pair on one node each | 239, 248 | 35, 30 |
+
+The second change is not settled by these runs. We kept it since it makes fewer fragments, and, by reasoning, since the busiest peril's 100 ms a period is then off `million`'s critical path.
+A shard takes no mail while its turn runs on, for up to 64 ms. `night`'s perils have 600 regions, and so get 8 ms.
+
+## Small things that were tried
+| idea | a pair | verdict |
+| --- | --- | --- |
+| Reading sorted rows ahead of serving them (`e888e79c`) | a book of 12,000 policies: 30 to 25 ns a claim | Dropped for [a sort that puts them in order](wide-merges.md). |
+| Forcing the JIT to inline stubs | flood: the regions from 6.6 to 5.0 ns, but 118 to 122 in all | dropped |

@@ -80,7 +80,7 @@ public final class Population implements ChannelTable.Receivers {
         var parts = new PartImages(futures);
         var scale = new Scale(program.statics(), ObjectHeap::isExternal, object -> parts.partOf(object) != null);
         childMemory = new ChildMemory(scale, queueBytes);
-        runAhead = new RunAhead(queueBytes);
+        runAhead = new RunAhead(queueBytes, tracer.lookedNs());
     }
 
     @Override

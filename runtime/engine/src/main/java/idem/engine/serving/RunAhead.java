@@ -34,11 +34,12 @@ final class RunAhead {
     /** The future that objects last ran ahead of. */
     private FutureName future = new FutureName(ActiveObject.NOBODY, 0);
 
+    private long futureSinceNs;
     private long piledBytes;
     private long deferrals;
     private long deferredSinceNs;
 
-    /** It grows with each value that comes without the deferred objects' help. */
+    /** About two of the program's rounds. */
     private long timeoutNs = LEAST_TIMEOUT_NS;
 
     /** Whether the last object to have a turn without having been fed ran ahead in it. */
@@ -49,7 +50,8 @@ final class RunAhead {
 
     private long nextExemption = 1;
 
-    RunAhead(long queueBytes) {
+    RunAhead(long queueBytes, long nowNs) {
+        futureSinceNs = nowNs;
         roomBytes = queueBytes / ROOM_DIVISOR;
     }
 
@@ -69,7 +71,7 @@ final class RunAhead {
     /** Says whether that object must end its turn, rather than serve requests that carry an {@code awaited} future. */
     boolean defers(ActiveObject object, Cell awaited, long nowNs) {
         if (deferred.isEmpty()) {
-            follow(awaited);
+            follow(awaited, nowNs);
             if (piledBytes <= roomBytes || exemptFutures > 0) {
                 isAhead = true;
                 return false;
@@ -99,16 +101,17 @@ final class RunAhead {
 
     void tick(long nowNs) {
         if (!deferred.isEmpty() && nowNs - deferredSinceNs >= timeoutNs) {
-            timeoutNs = LEAST_TIMEOUT_NS;
             exemptFutures = nextExemption;
             nextExemption *= BACKOFF;
             release();
         }
     }
 
-    private void follow(Cell awaited) {
+    private void follow(Cell awaited, long nowNs) {
         if (awaited.number() != future.number() || awaited.caller() != future.caller()) {
             future = awaited.name();
+            timeoutNs = Math.clamp(2 * (nowNs - futureSinceNs), LEAST_TIMEOUT_NS, MOST_TIMEOUT_NS);
+            futureSinceNs = nowNs;
             piledBytes = 0;
             exemptFutures = Math.max(0, exemptFutures - 1);
         }
@@ -116,7 +119,6 @@ final class RunAhead {
 
     private void endDeferral(long number) {
         if (number == deferrals && !deferred.isEmpty()) {
-            timeoutNs = Math.min(2 * timeoutNs, MOST_TIMEOUT_NS);
             nextExemption = 1;
             release();
         }
