@@ -8,7 +8,6 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
-import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
@@ -160,7 +159,9 @@ public final class Coordinator {
         ExecutionState course = state.course();
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
-            int previous = known == null ? course.epoch() : known.epoch().number();
+            int previous = known == null
+                    ? course.epoch()
+                    : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
                     ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
@@ -181,13 +182,16 @@ public final class Coordinator {
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
             }
-            broadcaster.announce(views, previous, checkpointWanted);
+            // Hosts can do nothing for a run without owners, and their answers would hold up the view that they need.
+            if (known.isPlaced()) {
+                broadcaster.announce(views, previous, checkpointWanted);
+            }
         }
         if (spotChecks != null && !course.ended()) {
             spotChecks.advance(known.epoch().owners(), nanoClock.getAsLong());
         }
         decide(known);
-        mover.lendTasks(known);
+        mover.chooseBorrowers(known);
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -211,6 +215,7 @@ public final class Coordinator {
                     survey.hear(soFar);
                 }
             }
+            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -258,9 +263,6 @@ public final class Coordinator {
             broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
-            if (status.exposure().ahead()) {
-                scheduler.heardAhead(node);
-            }
         }
         if (now.epoch().isComplete()) {
             decide(now);
@@ -278,12 +280,11 @@ public final class Coordinator {
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
-        } else if (now.epoch().owners().contains(Owner.NOBODY.node())) {
+        } else if (!now.isPlaced()) {
             mover.start(now);
         } else if (lost) {
-            long nowNs = nanoClock.getAsLong();
-            scheduler.lost(nowNs);
-            mover.recover(now, nowNs);
+            scheduler.lost(nanoClock.getAsLong());
+            mover.recover(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.course().ended()) {
@@ -344,10 +345,7 @@ public final class Coordinator {
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
         }
-        scheduler.completed(
-                nanoClock.getAsLong(),
-                now.epoch().longestSnapshotNs(),
-                now.epoch().busyShares(pool.coresByNode()).getMax());
+        scheduleAfter(now.epoch());
         proposeCommit(now, RunCommand.Verdict.MOVING);
     }
 
@@ -362,7 +360,7 @@ public final class Coordinator {
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
-            scheduler.completed(nanoClock.getAsLong(), now.epoch().longestSnapshotNs(), busy.getMax());
+            scheduleAfter(now.epoch());
         }
         RunCommand.Verdict verdict = termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
@@ -376,12 +374,26 @@ public final class Coordinator {
         }
     }
 
+    private void scheduleAfter(OpenEpoch complete) {
+        scheduler.completed(
+                nanoClock.getAsLong(),
+                complete.longestSnapshotNs(),
+                complete.costNs(pool.coresByNode()),
+                complete.busyShares(pool.coresByNode()).getMax());
+    }
+
     private void proposeCommit(EpochContext now, RunCommand.Verdict verdict) {
         long ranMs = (nanoClock.getAsLong() - runningSinceNs) / 1_000_000;
         churn.committed();
         runningSinceNs = nanoClock.getAsLong();
         outage.end();
         proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
+    }
+
+    private void abandon(ExecutionState course, int checkpointEpoch) {
+        if (course.checkpointEpoch() == checkpointEpoch) {
+            proposer.decide(new RunCommand.Reassign(course.epoch(), List.of()));
+        }
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {

@@ -4,6 +4,7 @@ import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
+import idem.engine.links.LogLostException;
 import idem.engine.links.Pages;
 import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
@@ -11,6 +12,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Threads;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
@@ -51,6 +53,8 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final BlobRef plan;
     private final Network network;
+    private final int cores;
+    private final Lender lender;
     private final Borrower borrower;
     private final UnreachablePeers unreachablePeers;
     private final Contention contention;
@@ -76,6 +80,9 @@ public final class RunHost implements AutoCloseable {
 
     private volatile @Nullable Consumer<String> restart;
     private boolean logsTurns;
+
+    /** The latest epoch of which a shard here will store no checkpoint, or -1. */
+    private int declinedEpoch = -1;
 
     public RunHost(
             int node,
@@ -111,6 +118,8 @@ public final class RunHost implements AutoCloseable {
         var runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, nanoClock);
+        cores = settings.cores();
+        lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
         contention = new Contention(settings.cores(), workers::mayServeOthers, nanoClock);
@@ -176,6 +185,11 @@ public final class RunHost implements AutoCloseable {
         backlog.join(others);
     }
 
+    /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
+    public void spillTo(SpillDisk disk) {
+        backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
+    }
+
     public BlobRef plan() {
         return plan;
     }
@@ -218,6 +232,7 @@ public final class RunHost implements AutoCloseable {
         spotChecker.tick();
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
+        lender.tick(taskBacklog());
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         boolean full = backlog.isFull();
@@ -310,6 +325,8 @@ public final class RunHost implements AutoCloseable {
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+        } else if (action != null && cause instanceof LogLostException) {
+            action.accept(why);
         } else {
             fail(why, false);
         }
@@ -341,7 +358,12 @@ public final class RunHost implements AutoCloseable {
                                 index,
                                 shard -> network.toCoordinator(
                                         shard.historiesSoFar(asked).toPacket())));
-            case Direction.Lend lend -> Lender.lend(lend.shares(), runners.all());
+            case Direction.Borrowers named -> {
+                lender.see(named);
+                reporter.see(named);
+            }
+            case Direction.AskForRoom(int asker) -> offerRoom(asker);
+            case Direction.Room room -> lender.lend(room, runners.all());
             case Direction.Successors named ->
                 named.successions()
                         .forEach(each ->
@@ -378,8 +400,24 @@ public final class RunHost implements AutoCloseable {
                 var _ = world.thenAccept(
                         surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
             }
-            case TaskLoan.Back back -> runners.tell(back.shard(), shard -> shard.takeBack(back));
+            case TaskLoan.Back back -> takeBack(fromNode, back);
         }
+    }
+
+    private synchronized void takeBack(int fromNode, TaskLoan.Back back) {
+        runners.tell(back.shard(), shard -> shard.takeBack(back));
+        lender.hearOfResults(fromNode);
+    }
+
+    private void offerRoom(int asker) {
+        if (borrower.hasRoom(cores)) {
+            TaskBacklog own = taskBacklog();
+            network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
+        }
+    }
+
+    private TaskBacklog taskBacklog() {
+        return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - reporter.busyCores());
     }
 
     private void see(Direction.View view) {
@@ -392,7 +430,7 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                network.dedicate(view.dedicated());
+                network.dedicate(view.spared());
                 adopter.adopt(view);
                 if (logsTurns) {
                     runners.tellAll(Shard::logTurns);
@@ -427,8 +465,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void report() {
-        reporter.report(runners.all(), borrower.owedNs(), isCrowded(), unreachablePeers.unreachable());
+        reporter.report(runners.all(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
+        if (declinedEpoch == ownership.standing().checkpointEpoch()) {
+            network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
+        }
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
@@ -466,7 +507,8 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return backlog.isHalfFull() && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
+        return (backlog.isHalfFull() || backlog.areLogsLong())
+                && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {
@@ -484,6 +526,16 @@ public final class RunHost implements AutoCloseable {
         public void checkpointed(int epoch, Report.Checkpoint checkpoint) {
             synchronized (RunHost.this) {
                 if (!lifecycle.isClosed() && reporter.checkpointed(epoch, checkpoint, runners.all())) {
+                    report();
+                }
+            }
+        }
+
+        @Override
+        public void declined(int epoch) {
+            synchronized (RunHost.this) {
+                if (!lifecycle.isClosed() && epoch > declinedEpoch) {
+                    declinedEpoch = epoch;
                     report();
                 }
             }

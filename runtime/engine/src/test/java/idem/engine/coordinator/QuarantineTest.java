@@ -87,7 +87,7 @@ class QuarantineTest {
                 Progress.NONE,
                 WorkAtRisk.NONE,
                 List.of(),
-                0,
+                false,
                 0,
                 ReplayAgreement.NONE,
                 0,
