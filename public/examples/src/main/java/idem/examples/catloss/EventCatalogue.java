@@ -69,7 +69,8 @@ record EventCatalogue(
         void sendPeriod(Future<Double> index) {
             int endYear = ++period * yearsPerPeriod;
             for (; hasEvent && events.year < endYear; hasEvent = events.next()) {
-                perils[events.peril].event(nextId++, events.year, events.position, events.radius, events.severity, index);
+                perils[events.peril].event(
+                        nextId++, events.year, events.position, events.radius, events.severity, index);
             }
             for (Peril peril : perils) {
                 peril.endPeriod(nextId);
