@@ -32,7 +32,7 @@ The second row includes two mends that we did not measure apart. A turn used to 
 And since fed objects go next, a shard's queue holds mostly regions, whose first inbox carries no future, so [earlier phases](earlier-phases-first.md) no longer went first.
 
 [The design](queues-in-blocks.md#serving) would have passed over a sender while its receivers have unserved words. That misses this case, since the policies do serve their words, and keep them.
-`RunAhead` goes by the future instead: objects in the shard are waiting for the very future that a sender's next requests carry. `night`'s policies wait for an index a hundred periods old, so its regions are not deferred.
+`RunAhead` goes by the future instead: objects in the shard are waiting for the very future that a sender's next requests carry. `night`'s policies wait for an index many periods old, so its regions are not deferred.
 
 **What it costs.** The future may need the deferred objects. A deferral then ends after two of the program's rounds, but between one and eight seconds, and the next 1, 4, 16 and so on futures are exempt.
 By arithmetic, such a program meets five timeouts in 340 rounds. A fixed second, which we tried first, was too short for a crowded node whose periods took nine. It must also pile up over a 16,384th of the heap in one shard, with receivers that send nothing. No example does.

@@ -200,7 +200,7 @@ public final class Shard {
     }
 
     public long lendableNs() {
-        return parts.tasks.lendableNs();
+        return parts.tasks.offeredNs();
     }
 
     public void connectionReset(int node) {

@@ -81,6 +81,9 @@ public final class TaskQueue extends TaskSource {
     private long finished;
     private boolean lacksRoom;
 
+    /** Whether the last call of {@link #lend} was in vain, and no task has come or finished since. */
+    private boolean lentNothing;
+
     /** Those of the results of awaited tasks, since the last commit. */
     private long resultWords;
 
@@ -192,6 +195,11 @@ public final class TaskQueue extends TaskSource {
         return costs.lendableNs() * background.size();
     }
 
+    /** As {@link #lendableNs}, but 0 while asking for a loan would be in vain again. Each such question comes before the tasks do. */
+    public long offeredNs() {
+        return lentNothing ? 0 : lendableNs();
+    }
+
     /** Says whether other nodes could run its tasks, or are doing so. */
     public boolean canLend() {
         return lendableNs() > 0 || !lent.isEmpty();
@@ -216,6 +224,7 @@ public final class TaskQueue extends TaskSource {
             }
         }
         kept.forEach(background::add);
+        lentNothing = loans.isEmpty();
         return loans;
     }
 
@@ -233,6 +242,7 @@ public final class TaskQueue extends TaskSource {
         var task = new OwnTask(this, caller, number, function, argument);
         background.add(task);
         size++;
+        lentNothing = false;
         argumentWords += task.argumentWords;
         return task;
     }
@@ -283,6 +293,7 @@ public final class TaskQueue extends TaskSource {
             lent.remove(task.name());
         }
         size--;
+        lentNothing = false;
         argumentWords -= task.awaited && pressed.remove(task) ? 0 : task.argumentWords;
         finished++;
         resultWords += task.awaited ? reply.length : 0;
