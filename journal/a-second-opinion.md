@@ -42,3 +42,15 @@ States are compared by a digest that ignores sharing and the JDK's caches. Compa
 ## Where replays run
 Starting a JVM and loading a program took 0.7 s of CPU, which is 3% of 25 core-seconds. So nodes share one process, on a voter, and short runs get none. A run whose periods wait for the slowest node loses whatever
 any node loses, so there is a second budget, of the clock. A node's first sample took 8 to 11 ms and later ones about 1, so the warm-up takes samples too.
+
+## An audit in parts
+The plan was to share the stretches of spot checks. That was given up, since the two want opposite things: a spot check may drop any record, and an audit may drop none.
+
+| option (only the last was built) | verdict |
+| --- | --- |
+| Hash each object's state every so many requests, and run again to record the stretches that are picked | The auditor needs the cluster for a whole second run. Recordings must survive moves. The reference can't resume frames, and the state's digest has blind spots. |
+| Keep every checkpoint and batch | Only the build that wrote them reads them, and the replay would be the engine's. |
+| Keep each object's requests and replies, and repeat whole objects | It needs no state at all, since the auditor's own wiring gives the start. Tapes are results, so they are chunked, replicated, compared after faults and named in the manifest with no new code. |
+
+A sender is held to its receivers' tapes, so it needs none of its own, and no sums. The value of a future that was passed on is on no reader's tape. Recording reads would cost every `get`, and repeat a large value for each
+reader, so the audit runs the future's maker too. In the main job that is the catalogue.

@@ -244,7 +244,7 @@ final class ActiveObject extends WiredActivity {
         }
         boolean keyed = receiver.mailbox.isMerged();
         Promise<?> promise = requestType.hasFuture()
-                ? new Promise<>(address.id(), futuresAsked, receiver.name(), method.getName())
+                ? run.newPromise(address.id(), futuresAsked, receiver.name(), method.getName())
                 : null;
         Request request = new Request(address.id(), name(), requestType, keyed ? keyIn(arguments) : 0, words, promise);
         if (lane == null) {
@@ -345,7 +345,7 @@ final class ActiveObject extends WiredActivity {
         if (words.named().stream().anyMatch(NamedFuture.class::isInstance)) {
             throw Misuse.futureForTask();
         }
-        Promise<?> promise = new Promise<>(address.id(), futuresAsked++, "Idem", "task");
+        Promise<?> promise = run.newPromise(address.id(), futuresAsked++, "Idem", "task");
         new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
     }

@@ -35,7 +35,8 @@ final class Chronicle {
     private final long id;
     private final @Nullable Consumer<Served> tracer;
     private final @Nullable ChildSums childSums;
-    private Children share = Children.NONE;
+    private @Nullable TapeFollower follower;
+private Children share = Children.NONE;
     private byte[] milestones = {};
     private long served;
     private long hash;
@@ -47,13 +48,20 @@ final class Chronicle {
         this.childSums = childSums;
     }
 
-    void created(Words argument) {
+    void compareWith(@Nullable TapeFollower tape) {
+follower = tape;
+}
+
+void created(Words argument) {
         add(CREATED, argument);
     }
 
     void began(Request request) {
         long before = hash;
         served++;
+if (follower != null) {
+follower.began(request);
+}
         request.type().served().increment();
         add(request.sender() * 65_536 + request.type().number(), request.arguments());
         if (childSums == null && Milestones.isAt(served)) {
@@ -72,6 +80,9 @@ final class Chronicle {
 
     void replied(Words reply) {
         add(REPLIED, reply);
+if (follower != null) {
+follower.replied(reply);
+}
     }
 
     void published(Words nameAndContent) {

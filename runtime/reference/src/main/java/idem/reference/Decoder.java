@@ -39,7 +39,12 @@ final class Decoder {
         return arguments;
     }
 
-    @Nullable
+    /** Reads the first argument of a request to a merged object. */
+long key(RequestType type) {
+return ((Number) bare(type.parameters().getFirst())).longValue();
+}
+
+@Nullable
     Object value() {
         int tag = word();
         filledTables |= tag == Tags.SET || tag == Tags.MAP;

@@ -1,4 +1,6 @@
 package idem.reference;
+import java.util.List;
+import java.util.BitSet;
 
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
@@ -36,7 +38,16 @@ public final class Reference {
      */
     public record Served(long number, String sender, String method, boolean hasFuture, long hashBefore, long hash) {}
 
-    private final CheckedProgram program;
+    /**
+ * What running some of a program's objects has shown.
+ *
+ * @param repeated the ids of the wired objects that ran
+ * @param outcome in which the others have done nothing
+ * @param differences where they departed from the tapes, a line each
+ */
+public record PartialOutcome(BitSet repeated, Outcome outcome, List<String> differences) {}
+
+private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
     private Consumer<LogMessage> log = _ -> {};
     private OptionalLong perturbation = OptionalLong.empty();
@@ -79,7 +90,18 @@ public final class Reference {
         });
     }
 
-    /** Counts the requests that have been served so far. Any thread may ask. */
+    /** Runs only the wired objects that are {@code picked}, and any whose futures those are given. The tapes stand in for the rest.
+ *
+ * @param wasAllServed false if the run ended in trouble, so that a request may be on no tape
+ */
+public PartialOutcome runPart(BitSet picked, Tapes tapes, boolean wasAllServed, PieceSink results) {
+var run = new Run(program, results, perturbation, tracers, relief, log);
+requestTypes = run.requestTypes;
+Part part = run.restrictTo(picked, tapes, wasAllServed);
+return new PartialOutcome(part.live(), run.toEnd(), part.differences());
+}
+
+/** Counts the requests that have been served so far. Any thread may ask. */
     public long requestsServed() {
         return requestTypes.servedByName().values().stream()
                 .mapToLong(count -> count)

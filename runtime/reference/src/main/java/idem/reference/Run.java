@@ -1,4 +1,5 @@
 package idem.reference;
+import java.util.BitSet;
 
 import idem.api.spi.InputReader;
 import idem.api.spi.NamedFuture;
@@ -62,7 +63,10 @@ final class Run {
     private final AtomicReference<Thrown> thrown = new AtomicReference<>(Thrown.NONE);
     private final AtomicReference<Traces> traces = new AtomicReference<>(Traces.NONE);
 
-    Run(
+    /** Null if all objects run. */
+private @Nullable Part part;
+
+Run(
             CheckedProgram program,
             PieceSink results,
             OptionalLong perturbation,
@@ -81,10 +85,24 @@ final class Run {
         return program.input();
     }
 
-    Outcome toEnd() {
+    /** Has only some objects run. It must come before {@link #toEnd}. */
+Part restrictTo(BitSet picked, Tapes tapes, boolean wasAllServed) {
+part = new Part(program, picked, tapes, wasAllServed, requestTypes);
+return part;
+}
+
+Promise<?> newPromise(long caller, long number, String callee, String method) {
+Promise<?> named = part == null ? null : part.passedOn(caller, number);
+return named != null ? named : new Promise<>(caller, number, callee, method);
+}
+
+Outcome toEnd() {
         program.objects().forEach(this::create);
         program.requests().forEach(this::deliver);
-        wired.forEach(ActiveObject::start);
+        wired.stream().filter(object -> part == null || part.isLive(object.id())).forEach(ActiveObject::start);
+if (part != null) {
+part.start(this);
+}
         do {
             motion.awaitStandstill(fullLanes);
         } while (!motion.isAborted() && widenSmallestFullLanes());
@@ -120,6 +138,7 @@ final class Run {
                 .mapToObj(sender -> new Lane(sender, nameOf(sender), jitter.laneLimitWords()))
                 .toList();
         Chronicle chronicle = new Chronicle(id, tracers.get(id), null);
+chronicle.compareWith(part == null ? null : part.followerOf(id));
         wired.add(new ActiveObject(
                 this,
                 new WiredReference(id, object.name(), id),
@@ -144,8 +163,12 @@ final class Run {
                     request.method().getName());
             wiringPromises.put(future.number(), promise);
         }
-        receiver.mailbox.addFromWiring(new Request(
-                ObjectIds.WIRING, "the wiring", type, 0, Encoder.arguments(type, request.arguments()), promise));
+        var sent = new Request(
+                ObjectIds.WIRING, "the wiring", type, 0, Encoder.arguments(type, request.arguments()), promise);
+receiver.mailbox.addFromWiring(sent);
+if (part != null) {
+part.fromWiring(request.receiver(), sent);
+}
     }
 
     /** Starts a child, and returns a reference. Once that is unreachable and the child is idle, nothing holds it. */

@@ -23,12 +23,20 @@ final class CheckOptions {
             description = "Don't replay samples of the run without the optimizing compiler.")
     private boolean withoutSpotChecks;
 
-    Checks checks(boolean confirmsByDefault) {
+    /**
+ * Gains the means to audit any object alone. It is off since every request is then stored, as results are. Turn it on for a run
+ * that somebody must be able to check on one machine. See journal/a-second-opinion.md.
+ */
+@Option(names = "--audit", description = "Keep every object's requests among the results, for `idem verify --sample` and `idem replay`.")
+private boolean audit;
+
+Checks checks(boolean confirmsByDefault) {
         if (confirm && withoutConfirming) {
             throw CommandException.badUsage("give either --confirm or --no-confirm, not both");
         }
-        return confirm || (confirmsByDefault && !withoutConfirming)
+        Checks chosen = confirm || (confirmsByDefault && !withoutConfirming)
                 ? Checks.CONFIRM
                 : withoutSpotChecks ? Checks.NONE : Checks.SPOT;
+return chosen.withAudit(audit);
     }
 }

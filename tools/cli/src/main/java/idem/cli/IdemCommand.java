@@ -45,7 +45,7 @@ public final class IdemCommand {
             DashboardCommand.class,
             ResultsCommand.class,
             VerifyCommand.class,
-            SignCommand.class,
+            ReplayCommand.class, SignCommand.class,
             CancelCommand.class,
             ServeCommand.class,
             SimulateCommand.class,

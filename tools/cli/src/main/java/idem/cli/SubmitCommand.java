@@ -122,7 +122,8 @@ final class SubmitCommand extends Subcommand {
 
     private Checks checksOn(ClusterClient client) throws IOException {
         if (twinOf != null) {
-            return Checks.ofTwin(RunOption.naming(twinOf).find(client.status()).identity());
+            RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
+return confirmed.origin().checks().ofTwin(confirmed.identity());
         }
         Checks chosen = checks.checks(twinElsewhere || ClusterConfig.confirmsByDefault(cluster.folder()));
         if (chosen.confirm()) {

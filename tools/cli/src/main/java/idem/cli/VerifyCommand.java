@@ -1,4 +1,7 @@
 package idem.cli;
+import java.util.Locale;
+import idem.cluster.transport.Sha256;
+import idem.verifier.program.WiredPublisher;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
@@ -61,6 +64,9 @@ final class VerifyCommand extends Subcommand {
     @Mixin
     private FastOption fast = new FastOption();
 
+@Mixin
+private PartOptions part = new PartOptions();
+
     /**
      * Catches a record from which results were withheld; there is no gain to measure. It is off since the true record
      * of a stopped run looks the same. Turn it on whenever a whole run is expected. See
@@ -78,12 +84,17 @@ final class VerifyCommand extends Subcommand {
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
+private List<String> aboutPart = List.of();
 
     @Override
     public Integer call() {
         LoadedManifest file = manifest.load(results);
         Manifest recorded = file.manifest();
-        if (!checkSignature(file)) {
+        if (part.isGiven()) {
+var _ = PartialAudit.accountOf(recorded);
+var _ = tapes();
+}
+if (!checkSignature(file)) {
             json.print(
                     "not signed: the run was not repeated",
                     verdict.put("identity", recorded.identity())
@@ -101,7 +112,9 @@ final class VerifyCommand extends Subcommand {
             report(List.of("the run had the settings " + String.join(" ", settings) + ", and not those of --set"));
         }
         report(Hashes.differences("input file", recorded.provenance().inputs(), given.byName(), "the input"));
-        if (results != null) {
+        if (part.isGiven()) {
+report(Hashes.differences("result", recorded.published(), hashesOf(recorded.published().keySet()), tapes().toString()));
+} else if (results != null) {
             report(Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
         }
         Candidate candidate = Candidate.of(program);
@@ -110,10 +123,11 @@ final class VerifyCommand extends Subcommand {
         match.notes().forEach(note -> stderr().println(Table.printable("note: " + note)));
 
         Account account = recorded.account();
-        if (account == null) {
-            compareSaved(recorded.results(), candidate.program());
+        if (part.isGiven()) {
+comparePart(recorded, candidate.program());
+} else if (account == null) { compareSaved(recorded.published(), candidate.program());
         } else {
-            compareAll(recorded.results(), account, candidate.program(), match);
+            compareAll(recorded.published(), account, candidate.program(), match);
         }
         fast.reportIn(json);
         json.print(
@@ -138,7 +152,27 @@ final class VerifyCommand extends Subcommand {
         return fault.isEmpty();
     }
 
-    private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
+    private Path tapes() {
+if (results == null) {
+throw CommandException.badUsage("an audit in parts reads the tapes among the run's results; name their folder with --out");
+}
+return results;
+}
+
+private Map<String, String> hashesOf(Set<String> names) {
+return names.stream().filter(name -> WiredPublisher.isResultName(name) && Files.isRegularFile(tapes().resolve(name)))
+.collect(Collectors.toMap(name -> name, name -> Setup.attempt(() -> Sha256.of(tapes().resolve(name)))));
+}
+
+private void comparePart(Manifest recorded, CheckedProgram checked) {
+PartOptions.Pick pick = part.pick(checked.objects().size());
+PartialAudit audit = PartialAudit.of(pick.objects(), checked, recorded, tapes(), _ -> {}, stderr());
+report(audit.differences());
+aboutPart = List.of(String.format(Locale.ROOT, "holds in part: the reference confirms the program, the input, and %,d of the %,d objects", audit.repeated(), checked.objects().size()), pick.worth());
+verdict.put("identical", false).put("complete", true).put("objects", checked.objects().size()).put("objects_repeated", audit.repeated()).put("worth", pick.worth());
+}
+
+private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
         var published = new ResultHashes();
         Outcome outcome = ReferenceProgress.run(new Reference(checked), published::add, saved.size(), stderr());
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
@@ -256,7 +290,10 @@ final class VerifyCommand extends Subcommand {
             return List.of("different: the reference does not confirm this record of " + program.name()
                     + (isJudgedByResults ? "; the example has changed since the run" : ""));
         }
-        String hashes = results == null ? "the hashes of the results" : "the results in " + results;
+        if (!aboutPart.isEmpty()) {
+return aboutPart;
+}
+String hashes = results == null ? "the hashes of the results" : "the results in " + results;
         if (isJudgedByResults) {
             return List.of("same results: the example " + program.name()
                     + " has changed since the run, so its objects' histories can't be compared; the reference confirms the input and "

@@ -79,7 +79,7 @@ final class Client {
     void submit(Checks checks) {
         submit("only", "", RunOptions.NONE.with(checks), run -> {
             if (checks.confirm()) {
-                submit("twin", "", RunOptions.NONE.with(Checks.ofTwin("only")), _ -> {});
+                submit("twin", "", RunOptions.NONE.with(checks.ofTwin("only")), _ -> {});
             }
             watch(run);
         });

@@ -40,7 +40,8 @@ public final class Confirmation {
 
     private long twinPublishedUs = Long.MAX_VALUE;
     private long agreedUntilNs;
-    private boolean haveEndedAlike;
+    private boolean hasTwinClaimedAll;
+private boolean haveEndedAlike;
 
     /**
      * Cuts a command down to the first of its results, as far as the twin has the same. The shard will offer the rest again.
@@ -65,6 +66,7 @@ public final class Confirmation {
     /** Takes the latest records, and returns why the run must fail, if it must. */
     public Optional<String> review(Side run, Side twin, Roster roster, long nowNs) {
         latestTwin = twin.run();
+hasTwinClaimedAll = twin.coordinator().hasOutcome();
         if (disagreement == null) {
             agreedUntilNs = nowNs;
             compareEnds(run.coordinator(), twin.coordinator());
@@ -90,7 +92,7 @@ public final class Confirmation {
             return false;
         }
         List<SavedResult> claims = ResultList.find(Set.of(result.name()), latestTwin.claims());
-        if (claims.isEmpty() && latestTwin.state().course().ended()) {
+        if (claims.isEmpty() && hasTwinClaimedAll) {
             disagreement = "only the run published " + result.name();
         } else if (!claims.isEmpty() && !claims.getFirst().sha256().equals(result.sha256())) {
             disagreement = "they published different bytes as " + result.name();

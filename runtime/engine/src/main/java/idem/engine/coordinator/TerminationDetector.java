@@ -1,4 +1,5 @@
 package idem.engine.coordinator;
+import idem.verifier.outcome.TapeFormat;
 
 import idem.engine.protocol.Publications;
 import idem.engine.protocol.TerminationCounts;
@@ -43,7 +44,9 @@ record TerminationDetector(int epoch, TerminationCounts census, int streak) {
             return "at the end, what objects had sent differed from what was received: a replay went another way"
                     + RunState.EITHER_IS_WRONG;
         }
-        if (!census.published().equals(Publications.of(saved))) {
+        // Tapes are published after the end, so a run that has gone back since may have saved some.
+Publications withoutTapes = Publications.of(saved.stream().filter(result -> !TapeFormat.isTape(result.name())).toList());
+if (!census.published().equals(Publications.of(saved)) && !census.published().equals(withoutTapes)) {
             return "at the end, the " + census.published().count() + " results that objects had published were not the "
                     + saved.size() + " that were saved: a replay went another way, so the program or a machine is not"
                     + " deterministic, or else Idem has lost some";

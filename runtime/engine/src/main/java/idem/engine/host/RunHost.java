@@ -457,7 +457,7 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         shards.forEach(index -> runners.tell(index, shard -> {
-            if (!shard.isRunnable() && !shard.hasDeferredObjects()) {
+            if (!shard.isRunnable() && !shard.hasDeferredObjects() && shard.windUp()) {
                 network.toCoordinator(shard.findings().toPacket());
             }
         }));

@@ -31,6 +31,7 @@ public final class LoadedProgram implements Naming {
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
     private final InputReader input;
+private final boolean isAudited;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
@@ -65,6 +66,7 @@ public final class LoadedProgram implements Naming {
         firstPack = plan.firstPack();
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
+isAudited = plan.isAudited();
         input = openInput.apply(plan.input());
     }
 
@@ -150,7 +152,11 @@ public final class LoadedProgram implements Naming {
                 .toList();
     }
 
-    public InputReader input() {
+    public boolean isAudited() {
+return isAudited;
+}
+
+public InputReader input() {
         return input;
     }
 

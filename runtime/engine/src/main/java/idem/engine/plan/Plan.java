@@ -18,6 +18,7 @@ import java.util.SortedMap;
  * @param lastPack by shard: the last of them
  * @param patterns of the results that each object may publish, by id
  * @param input the chunks of each file that objects may read, by its name
+ * @param isAudited whether each wired object is to have a tape
  */
 public record Plan(
         Map<String, byte[]> checked,
@@ -28,14 +29,18 @@ public record Plan(
         int[] firstPack,
         int[] lastPack,
         SortedMap<Integer, List<String>> patterns,
-        SortedMap<String, List<BlobRef>> input) {
+        SortedMap<String, List<BlobRef>> input, boolean isAudited) {
     private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 
     public static Plan decode(byte[] encoded) {
         return CODEC.decode(Deflation.inflate(encoded));
     }
 
-    byte[] encode() {
+    Plan audited() {
+return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, true);
+}
+
+byte[] encode() {
         return Deflation.deflate(CODEC.encode(this));
     }
 }

@@ -125,23 +125,14 @@ final class ObjectRecording implements Externals {
         futures.addAll(ChannelTap.futuresAhead(inbox));
     }
 
-    /** Takes the first so many requests of a run, which have just been served. */
-    void run(Run run, int method, int count, IntToLongFunction senderAt) {
-        FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method);
-        int futureTag = 0;
-        int futureNumber = 0;
-        if (run.future() instanceof NamedFuture<?> future) {
-            futures.add(future);
-            futureTag = Words.briefTag(future);
-            futureNumber = Words.briefNumber(future);
-        }
-        int[] arguments = new int[layout.words()];
-        for (int i = 0, at = run.first(); i < count; i++, at += run.step()) {
-            layout.expand(run.array(), run.rowAt(at), futureTag, futureNumber, arguments);
-            tape.request(senderAt.applyAsLong(at), method, arguments, 0, arguments.length);
-        }
-        requests += count;
-    }
+/** Takes a request of a run, which has just been served, and perhaps the future that the run carries. */
+void request(long sender, int method, int[] arguments, @Nullable NamedFuture<?> carried) {
+requests++;
+tape.request(sender, method, arguments, 0, arguments.length);
+if (carried != null) {
+futures.add(carried);
+}
+}
 
     void askedForSender() {
         tape.askedForSender();

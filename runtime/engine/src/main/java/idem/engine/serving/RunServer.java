@@ -1,4 +1,7 @@
 package idem.engine.serving;
+import idem.engine.calls.FlatLayout;
+import idem.api.spi.NamedFuture;
+import idem.engine.calls.Words;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +20,8 @@ final class RunServer extends OpenRun {
     @SuppressWarnings("unused")
     private int prefetched;
 
-    private ActiveObject object;
+    private final @Nullable TapeWriter tapes;
+private ActiveObject object;
     private ContinuationContext strand = ContinuationContext.current();
 
     /** How many requests the last {@link #serve} began, and who sent the last of them. */
@@ -26,7 +30,8 @@ final class RunServer extends OpenRun {
     long lastSender;
 
     /** Takes any object, to stand in until the first is served. */
-    RunServer(ActiveObject nobody) {
+    RunServer(ActiveObject nobody, @Nullable TapeWriter tapes) {
+this.tapes = tapes;
         object = nobody;
     }
 
@@ -50,9 +55,9 @@ final class RunServer extends OpenRun {
         served = (int) (receiver.served - before);
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
-        if (receiver.recording != null) {
-            receiver.recording.run(this, method(), served, this::senderAt);
-        }
+        if (receiver.recording != null || tapes != null) {
+recordServed(receiver.recording);
+}
         close(served);
         return failure;
     }
@@ -81,4 +86,21 @@ final class RunServer extends OpenRun {
         }
         prefetched = sum;
     }
+
+private void recordServed(@Nullable ObjectRecording recording) {
+FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method());
+NamedFuture<?> carried = (NamedFuture<?>) future();
+int futureTag = carried == null ? 0 : Words.briefTag(carried);
+int futureNumber = carried == null ? 0 : Words.briefNumber(carried);
+int[] arguments = new int[layout.words()];
+for (int i = 0, at = first(); i < served; i++, at += step()) {
+layout.expand(array(), rowAt(at), futureTag, futureNumber, arguments);
+if (recording != null) {
+recording.request(senderAt(at), method(), arguments, i == 0 ? carried : null);
+}
+if (tapes != null) {
+tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
+}
+}
+}
 }

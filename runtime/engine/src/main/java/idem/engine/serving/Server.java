@@ -91,7 +91,7 @@ public final class Server {
         runAhead = population.runAhead();
         channelTable = population.post();
         sends = population.sends();
-        runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population));
+        runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population), services.tapes);
         roundTrip = roundTrips ? new RoundTrip(population.program().statics()) : null;
     }
 
@@ -123,7 +123,10 @@ public final class Server {
                 sends.beginTurn(object, object.id);
                 turn(object);
                 passOn();
-                if (population.observer != null) {
+if (services.tapes != null) {
+services.tapes.endTurn(object.id);
+}
+if (population.observer != null) {
                     population.observer.endTurn(object);
                 }
                 population.endTurn(object, wasHeld);
@@ -317,6 +320,9 @@ public final class Server {
             future = Words.getLong(entry.array(), argumentsEnd);
         }
         object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+if (services.tapes != null) {
+services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry.cursor(), argumentsEnd);
+}
         if (object.recording != null) {
             object.recording.request(inbox, entry, future);
         }
@@ -471,6 +477,9 @@ public final class Server {
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
         object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
+if (services.tapes != null) {
+services.tapes.reply(reply.array(), wordsInHistory);
+}
         sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }
 

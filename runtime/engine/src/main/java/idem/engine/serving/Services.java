@@ -46,12 +46,18 @@ public final class Services extends Activity {
 
     long awaitedSender;
 
+/** Null unless the run is to be audited. */
+final @Nullable TapeWriter tapes;
+
     /** Set only while it is safe to take. */
     @Nullable
     Shortcut shortcut;
 
     /** Takes what objects publish. */
     public interface ResultSink {
+/** Stands for the publisher of the objects' tapes. */
+long TAPES = -4;
+
 
         void append(long object, String name, byte[] piece);
 
@@ -102,6 +108,7 @@ public final class Services extends Activity {
         this.population = population;
         this.tasks = tasks;
         this.results = results;
+tapes = population.program().isAudited() ? new TapeWriter(results) : null;
     }
 
     @Override

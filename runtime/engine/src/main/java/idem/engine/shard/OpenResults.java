@@ -75,7 +75,11 @@ final class OpenResults {
         return new ResultContent(open.sha256.finish(), open.chunks);
     }
 
-    /** Returns the first name of each object's open results. */
+    List<String> namesOf(long object) {
+return byName.entrySet().stream().filter(open -> open.getValue().object == object).map(Map.Entry::getKey).toList();
+}
+
+/** Returns the first name of each object's open results. */
     Map<Long, String> firstByObject() {
         return byName.entrySet().stream()
                 .collect(Collectors.toMap(open -> open.getValue().object, Map.Entry::getKey, (first, _) -> first));

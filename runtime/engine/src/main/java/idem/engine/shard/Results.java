@@ -48,7 +48,10 @@ final class Results implements Services.ResultSink {
 
     private static final System.Logger LOG = System.getLogger(Results.class.getName());
 
-    private final int shard;
+    /** A tape's name is its object's, so it can take no other result's place. */
+private static final Ordinal OF_TAPE = new Ordinal(TAPES, 0, List.of());
+
+private final int shard;
     private final int incarnation;
     private final ShardEnvironment world;
     private final Driver driver;
@@ -107,7 +110,12 @@ final class Results implements Services.ResultSink {
         return uploader.isCrowded();
     }
 
-    /** Names, for each object that has any, the first result that it has appended to and not published. */
+    /** Publishes the objects' tapes, if they have any. The run must have ended. */
+void publishTapes() {
+open.namesOf(TAPES).forEach(name -> add(name, new byte[0], OF_TAPE));
+}
+
+/** Names, for each object that has any, the first result that it has appended to and not published. */
     Map<Long, String> unpublished() {
         return open.firstByObject();
     }
@@ -258,7 +266,7 @@ final class Results implements Services.ResultSink {
             contents.put(name, new ResultContent(in.readString(), uploader.readChunks(name, in)));
         }
         Map<String, Ordinal> ordinals = services.ordinalsOf(List.copyOf(contents.keySet()));
-        contents.forEach((name, content) -> queue(name, content, Objects.requireNonNull(ordinals.get(name))));
+        contents.forEach((name, content) -> queue(name, content, ordinals.getOrDefault(name, OF_TAPE)));
         open.read(in);
         savedCount = published.count() - unsaved();
     }
@@ -293,7 +301,7 @@ final class Results implements Services.ResultSink {
                 results.stream().map(result -> result.trace.offeredAt(nowUs)).toList();
         Map<String, Ordinal> ordinals = new LinkedHashMap<>();
         if (incarnation != ExecutionState.FIRST_INCARNATION) {
-            results.forEach(result -> ordinals.put(
+            results.stream().filter(result -> result.ordinal.object() != TAPES).forEach(result -> ordinals.put(
                     result.name,
                     toldPatterns.add(result.ordinal.object()) ? result.ordinal : result.ordinal.withoutPatterns()));
         }

@@ -194,9 +194,7 @@ public final class ClusterClient implements AutoCloseable {
         int[] cores = coresByNode();
         try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
             return submit(
-                    identity,
-                    program,
-                    cores,
+                    identity, booking.checks().audit(), program, cores,
                     jar,
                     inputHashes,
                     uploads,
@@ -213,9 +211,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     private long submit(
-            UUID identity,
-            CheckedProgram program,
-            int[] cores,
+            UUID identity, boolean isAudited, CheckedProgram program, int[] cores,
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Uploads uploads,
@@ -227,7 +223,8 @@ public final class ClusterClient implements AutoCloseable {
         try {
             submission = Submission.of(
                     program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
-            uploads.start(submission.plan());
+            submission = isAudited ? submission.audited() : submission;
+uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
             uploads.start(hashes);

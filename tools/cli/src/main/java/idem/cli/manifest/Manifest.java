@@ -1,4 +1,5 @@
 package idem.cli.manifest;
+import idem.verifier.outcome.TapeFormat;
 
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
@@ -26,7 +27,9 @@ public record Manifest(
         Provenance provenance,
         Map<String, String> results,
         @Nullable Account account) {
-    public Manifest {
+    private static final String AUDIT = "audit";
+
+public Manifest {
         results = new TreeMap<>(results);
     }
 
@@ -75,9 +78,23 @@ public record Manifest(
         if (origin.checks().spot()) {
             words.add("spot-checks");
         }
-        if (RunState.disputesResults(error)) {
+        if (origin.checks().audit()) {
+words.add(AUDIT);
+}
+if (RunState.disputesResults(error)) {
             words.add("disputed");
         }
         return words;
     }
+
+public boolean hasTapes() {
+return checks.contains(AUDIT);
+}
+
+/** Returns the {@link #results} that the program has published. */
+public Map<String, String> published() {
+Map<String, String> own = new TreeMap<>(results);
+own.keySet().removeIf(name -> hasTapes() && TapeFormat.isTape(name));
+return own;
+}
 }

@@ -1,0 +1,60 @@
+package idem.cli;
+import idem.cli.manifest.Manifest;
+import idem.verifier.outcome.History;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.List;
+import java.util.BitSet;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import idem.cli.report.Table;
+import idem.cli.report.Json;
+/** {@code idem replay}. */
+@Command(
+        name = "replay",
+        description = "Repeat one object of a run that had --audit, in this process, and print its log.",
+        footer = "For a debugger, set IDEM_JAVA_OPTS=-agentlib:jdwp=transport=dt_socket,server=y,address=5005")
+final class ReplayCommand extends Subcommand {
+    @Mixin
+    private ProgramOptions program = new ProgramOptions();
+
+    @Parameters(index = "1", paramLabel = "OBJECT", description = "A wired object's name. Its children and tasks run too.")
+    private String object = "";
+
+    @Option(names = {"--out", "--results"}, required = true, paramLabel = "DIR", description = "The run's results. Nothing is written there.")
+    private Path results = Path.of("");
+
+    @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
+    @Override
+    public Integer call() {
+        Manifest recorded = manifest.load(results).manifest();
+        List<History> histories = PartialAudit.accountOf(recorded).histories();
+        int id = histories.stream().map(History::name).toList().indexOf(object);
+        if (id < 0) {
+            throw CommandException.badUsage("the run has no wired object '" + object + "'; its manifest lists them");
+        }
+        program.setByDefault(recorded.provenance().settings());
+        program.chooseByDefault(recorded.provenance().entry());
+        var picked = new BitSet();
+        picked.set(id);
+        var log = new LogPrinter(stderr(), false);
+        PartialAudit audit;
+        try {
+            audit = PartialAudit.of(picked, program.check(), recorded, results, log::addNow, stderr());
+        } finally {
+            log.finish();
+        }
+        audit.differences().stream().map(Table::printable).forEach(stdout()::println);
+        if (!audit.differences().isEmpty()) {
+            stdout().println("different: with this program and input, " + object + " does not do what the run recorded");
+            return ExitCode.RUN_FAILED;
+        }
+        stdout().printf(Locale.ROOT, "same: %s served its %,d requests as in the run%n", object, histories.get(id).served());
+        return ExitCode.DONE;
+    }
+}
