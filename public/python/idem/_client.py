@@ -38,14 +38,21 @@ class Client:
         name: str | None = None,
         key: str | None = None,
         priority: int = 0,
+        confirm: bool | None = None,
+        audit: bool = False,
     ) -> "Run":
         """Checks a jar or a bundled example, and returns its run once the cluster has accepted it.
 
         The results of `input_from`, a run that is done, are added to the input.
         `settings` replace or add rows of the input's `settings.csv`. `entry` chooses among a jar's programs. If a run has
         `key` already, this returns that run, so a retry is safe.
+        `confirm` says whether a twin must compute each result too; the default is the cluster's. `audit` keeps every object's requests.
         """
         flags = ["--detach", *(f"--set={row}={text}" for row, text in as_text(settings or {}).items())]
+        if confirm is not None:
+            flags.append("--confirm" if confirm else "--no-confirm")
+        if audit:
+            flags.append("--audit")
         if input_from is not None:
             flags.append(f"--input-from={input_from.identity}")
         answer = self._call("submit", program, flags=flags, input=input, program=entry, name=name, key=key, priority=priority)[-1]

@@ -60,6 +60,7 @@ def sweep(
     name: str | None = None,
     key: str | None = None,
     priority: int = 0,
+    confirm: bool | None = None,
 ) -> list[Variant]:
     """Submits a run for each variant's settings, waits for all, and returns them in the order given.
 
@@ -86,6 +87,7 @@ def sweep(
                 name=f"{name or Path(program).name} {label}",
                 key=key and f"{key}/{label}",
                 priority=priority,
+                confirm=confirm,
             )
         except _OF_ONE_VARIANT as error:
             errors[label] = error

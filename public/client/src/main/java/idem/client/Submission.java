@@ -72,6 +72,16 @@ public final class Submission {
         return with("--priority", Integer.toString(priority));
     }
 
+    /** Says whether a twin must compute each result too, before it is saved. The default is the cluster's. */
+    public Submission confirm(boolean wanted) {
+        return with("--confirm", Boolean.toString(wanted)).with("--no-confirm", Boolean.toString(!wanted));
+    }
+
+    /** Has the run keep every object's requests among its results, so that it can be audited in parts. */
+    public Submission audit() {
+        return with("--audit", "true");
+    }
+
     List<String> arguments() {
         List<String> arguments = new ArrayList<>();
         options.forEach((option, value) -> arguments.add(option + "=" + value));

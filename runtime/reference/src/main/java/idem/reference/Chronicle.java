@@ -36,7 +36,7 @@ final class Chronicle {
     private final @Nullable Consumer<Served> tracer;
     private final @Nullable ChildSums childSums;
     private @Nullable TapeFollower follower;
-private Children share = Children.NONE;
+    private Children share = Children.NONE;
     private byte[] milestones = {};
     private long served;
     private long hash;
@@ -49,19 +49,19 @@ private Children share = Children.NONE;
     }
 
     void compareWith(@Nullable TapeFollower tape) {
-follower = tape;
-}
+        follower = tape;
+    }
 
-void created(Words argument) {
+    void created(Words argument) {
         add(CREATED, argument);
     }
 
     void began(Request request) {
         long before = hash;
         served++;
-if (follower != null) {
-follower.began(request);
-}
+        if (follower != null) {
+            follower.began(request);
+        }
         request.type().served().increment();
         add(request.sender() * 65_536 + request.type().number(), request.arguments());
         if (childSums == null && Milestones.isAt(served)) {
@@ -80,9 +80,9 @@ follower.began(request);
 
     void replied(Words reply) {
         add(REPLIED, reply);
-if (follower != null) {
-follower.replied(reply);
-}
+        if (follower != null) {
+            follower.replied(reply);
+        }
     }
 
     void published(Words nameAndContent) {

@@ -40,11 +40,11 @@ final class Decoder {
     }
 
     /** Reads the first argument of a request to a merged object. */
-long key(RequestType type) {
-return ((Number) bare(type.parameters().getFirst())).longValue();
-}
+    long key(RequestType type) {
+        return ((Number) bare(type.parameters().getFirst())).longValue();
+    }
 
-@Nullable
+    @Nullable
     Object value() {
         int tag = word();
         filledTables |= tag == Tags.SET || tag == Tags.MAP;

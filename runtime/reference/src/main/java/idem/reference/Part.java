@@ -1,22 +1,23 @@
 package idem.reference;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
+
 import idem.api.Merged;
-import java.util.Optional;
-import idem.verifier.program.ObjectIds;
-import java.util.stream.IntStream;
-import java.util.BitSet;
-import java.util.Map;
-import idem.verifier.program.WiringRequest;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Objects;
 import idem.api.spi.NamedFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import idem.verifier.program.WiringFuture;
-import java.util.HashMap;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.ObjectIds;
+import idem.verifier.program.WiringFuture;
+import idem.verifier.program.WiringRequest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has only some of a run's wired objects run, with their children and tasks. Those are <em>live</em>. What the others sent them is
@@ -32,7 +33,7 @@ final class Part {
 
     private final CheckedProgram program;
     private final Tapes tapes;
-private final boolean wasAllServed;
+    private final boolean wasAllServed;
     private final RequestTypes requestTypes;
     private final BitSet live = new BitSet();
     private final Map<Name, Promise<?>> passedOn = new ConcurrentHashMap<>();
@@ -43,12 +44,15 @@ private final boolean wasAllServed;
     private final Map<TapedChannel, String> wrongRequests = new ConcurrentHashMap<>();
 
     Part(CheckedProgram program, BitSet picked, Tapes tapes, boolean wasAllServed, RequestTypes requestTypes) {
-this.wasAllServed = wasAllServed;
+        this.wasAllServed = wasAllServed;
         this.program = program;
         this.tapes = tapes;
         this.requestTypes = requestTypes;
         var wanted = (BitSet) picked.clone();
-        program.requests().stream().filter(request -> request.future() != null).map(WiringRequest::receiver).distinct()
+        program.requests().stream()
+                .filter(request -> request.future() != null)
+                .map(WiringRequest::receiver)
+                .distinct()
                 .flatMap(receiver -> TapedChannel.into(receiver, tapes.of(receiver), new int[] {WIRING}).stream())
                 .forEach(channel -> {
                     fromWiring.put(channel.receiver, channel);
@@ -73,12 +77,14 @@ this.wasAllServed = wasAllServed;
         return live;
     }
 
-    @Nullable TapeFollower followerOf(long object) {
+    @Nullable
+    TapeFollower followerOf(long object) {
         return followers.get((int) object);
     }
 
     /** Returns the future that a tape has already named so, if one has. */
-    @Nullable Promise<?> passedOn(long caller, long number) {
+    @Nullable
+    Promise<?> passedOn(long caller, long number) {
         return passedOn.get(new Name(caller, number));
     }
 
@@ -94,20 +100,25 @@ this.wasAllServed = wasAllServed;
     void start(Run run) {
         outgoing.forEach(channel -> drain(channel, laneOf(channel, run), run.motion));
         live.stream().forEach(object -> {
-            int[] absent = IntStream.of(program.objects().get(object).senders()).filter(sender -> !isLive(sender)).toArray();
-            TapedChannel.into(object, tapes.of(object), absent).forEach(channel -> feed(channel, laneOf(channel, run), run.motion));
+            int[] absent = IntStream.of(program.objects().get(object).senders())
+                    .filter(sender -> !isLive(sender))
+                    .toArray();
+            TapedChannel.into(object, tapes.of(object), absent)
+                    .forEach(channel -> feed(channel, laneOf(channel, run), run.motion));
         });
     }
 
     /** Lists where the live objects have departed from the tapes. Ask at the end. */
     List<String> differences() {
         List<String> lines = new ArrayList<>();
-        followers.forEach((object, follower) -> follower.difference().ifPresent(how -> lines.add(nameOf(object) + " " + how)));
+        followers.forEach(
+                (object, follower) -> follower.difference().ifPresent(how -> lines.add(nameOf(object) + " " + how)));
         for (TapedChannel channel : outgoing) {
             if (wrongRequests.containsKey(channel)) {
                 lines.add(wrongRequests.get(channel));
             } else if (channel.hasMore()) {
-                lines.add(nameOf(channel.sender) + " sends " + nameOf(channel.receiver) + " only " + channel.taken() + " requests, but that one's tape has more");
+                lines.add(nameOf(channel.sender) + " sends " + nameOf(channel.receiver) + " only " + channel.taken()
+                        + " requests, but that one's tape has more");
             }
         }
         return lines;
@@ -115,7 +126,9 @@ this.wasAllServed = wasAllServed;
 
     private void followChannelsFrom(BitSet senders, BitSet wanted) {
         for (int receiver = 0; receiver < program.objects().size(); receiver++) {
-            int[] among = IntStream.of(program.objects().get(receiver).senders()).filter(senders::get).toArray();
+            int[] among = IntStream.of(program.objects().get(receiver).senders())
+                    .filter(senders::get)
+                    .toArray();
             if (among.length > 0 && !wanted.get(receiver)) {
                 for (TapedChannel channel : TapedChannel.into(receiver, tapes.of(receiver), among)) {
                     outgoing.add(channel);
@@ -126,8 +139,10 @@ this.wasAllServed = wasAllServed;
     }
 
     private void wantMakersInRequests(int object, BitSet wanted) {
-        TapeEntry.allOn(tapes.of(object)).filter(entry -> !entry.isReply())
-                .forEach(entry -> new TapedWords(entry, tapes, wanting(entry.sender(), wanted)).arguments(typeOf(object, entry)));
+        TapeEntry.allOn(tapes.of(object))
+                .filter(entry -> !entry.isReply())
+                .forEach(entry ->
+                        new TapedWords(entry, tapes, wanting(entry.sender(), wanted)).arguments(typeOf(object, entry)));
     }
 
     private void wantMakersInReplies(TapedChannel channel, BitSet wanted) {
@@ -152,10 +167,15 @@ this.wasAllServed = wasAllServed;
 
     private void feed(TapedChannel channel, Lane lane, Motion motion) {
         String receiver = nameOf(channel.receiver);
-        boolean isKeyed = Merged.class.isAssignableFrom(program.objects().get(channel.receiver).type());
+        boolean isKeyed = Merged.class.isAssignableFrom(
+                program.objects().get(channel.receiver).type());
         standIn(channel, motion, () -> {
             while (channel.hasMore()) {
-                if (lane.add(requestOf(channel.take(), channel, isKeyed), isKeyed, receiver, () -> feed(channel, lane, motion))) {
+                if (lane.add(
+                        requestOf(channel.take(), channel, isKeyed),
+                        isKeyed,
+                        receiver,
+                        () -> feed(channel, lane, motion))) {
                     return;
                 }
             }
@@ -167,7 +187,13 @@ this.wasAllServed = wasAllServed;
         RequestType type = typeOf(channel.receiver, entry);
         Words arguments = new TapedWords(entry, tapes, this::future).arguments(type);
         Promise<?> unread = type.hasFuture() ? new Promise<>(channel.sender, -1, "", "") : null;
-        return new Request(channel.sender, nameOf(channel.sender), type, isKeyed ? new Decoder(arguments).key(type) : 0, arguments, unread);
+        return new Request(
+                channel.sender,
+                nameOf(channel.sender),
+                type,
+                isKeyed ? new Decoder(arguments).key(type) : 0,
+                arguments,
+                unread);
     }
 
     private void drain(TapedChannel channel, Lane lane, Motion motion) {
@@ -182,10 +208,13 @@ this.wasAllServed = wasAllServed;
         int index = channel.taken();
         Promise<?> promise = request.promise();
         if (!channel.hasMore() && !wasAllServed) {
-return;
-}
-if (!channel.hasMore() || !channel.take().is(request)) {
-            wrongRequests.putIfAbsent(channel, request.senderName() + " sends " + nameOf(channel.receiver) + " another request than that one's tape has, as its request " + (index + 1) + " to it");
+            return;
+        }
+        if (!channel.hasMore() || !channel.take().is(request)) {
+            wrongRequests.putIfAbsent(
+                    channel,
+                    request.senderName() + " sends " + nameOf(channel.receiver)
+                            + " another request than that one's tape has, as its request " + (index + 1) + " to it");
         } else if (promise != null) {
             channel.replyTo(index).ifPresent(reply -> promise.fill(new TapedWords(reply, tapes, this::future).reply()));
         }
@@ -207,8 +236,10 @@ if (!channel.hasMore() || !channel.take().is(request)) {
     }
 
     private RequestType typeOf(int object, TapeEntry request) {
-        Map<Integer, RequestType> types = typesByNumber.computeIfAbsent(program.objects().get(object).type(),
-                type -> requestTypes.of(type).values().stream().collect(Collectors.toMap(RequestType::number, one -> one, (one, _) -> one)));
+        Map<Integer, RequestType> types = typesByNumber.computeIfAbsent(
+                program.objects().get(object).type(),
+                type -> requestTypes.of(type).values().stream()
+                        .collect(Collectors.toMap(RequestType::number, one -> one, (one, _) -> one)));
         return Optional.ofNullable(types.get(request.method())).orElseThrow();
     }
 

@@ -1,6 +1,4 @@
 package idem.reference;
-import java.util.List;
-import java.util.BitSet;
 
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
@@ -8,7 +6,9 @@ import idem.verifier.program.CheckedProgram;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -39,15 +39,15 @@ public final class Reference {
     public record Served(long number, String sender, String method, boolean hasFuture, long hashBefore, long hash) {}
 
     /**
- * What running some of a program's objects has shown.
- *
- * @param repeated the ids of the wired objects that ran
- * @param outcome in which the others have done nothing
- * @param differences where they departed from the tapes, a line each
- */
-public record PartialOutcome(BitSet repeated, Outcome outcome, List<String> differences) {}
+     * What running some of a program's objects has shown.
+     *
+     * @param repeated the ids of the wired objects that ran
+     * @param outcome in which the others have done nothing
+     * @param differences where they departed from the tapes, a line each
+     */
+    public record PartialOutcome(BitSet repeated, Outcome outcome, List<String> differences) {}
 
-private final CheckedProgram program;
+    private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
     private Consumer<LogMessage> log = _ -> {};
     private OptionalLong perturbation = OptionalLong.empty();
@@ -91,17 +91,17 @@ private final CheckedProgram program;
     }
 
     /** Runs only the wired objects that are {@code picked}, and any whose futures those are given. The tapes stand in for the rest.
- *
- * @param wasAllServed false if the run ended in trouble, so that a request may be on no tape
- */
-public PartialOutcome runPart(BitSet picked, Tapes tapes, boolean wasAllServed, PieceSink results) {
-var run = new Run(program, results, perturbation, tracers, relief, log);
-requestTypes = run.requestTypes;
-Part part = run.restrictTo(picked, tapes, wasAllServed);
-return new PartialOutcome(part.live(), run.toEnd(), part.differences());
-}
+     *
+     * @param wasAllServed false if the run ended in trouble, so that a request may be on no tape
+     */
+    public PartialOutcome runPart(BitSet picked, Tapes tapes, boolean wasAllServed, PieceSink results) {
+        var run = new Run(program, results, perturbation, tracers, relief, log);
+        requestTypes = run.requestTypes;
+        Part part = run.restrictTo(picked, tapes, wasAllServed);
+        return new PartialOutcome(part.live(), run.toEnd(), part.differences());
+    }
 
-/** Counts the requests that have been served so far. Any thread may ask. */
+    /** Counts the requests that have been served so far. Any thread may ask. */
     public long requestsServed() {
         return requestTypes.servedByName().values().stream()
                 .mapToLong(count -> count)

@@ -1,5 +1,4 @@
 package idem.reference;
-import java.util.BitSet;
 
 import idem.api.spi.InputReader;
 import idem.api.spi.NamedFuture;
@@ -22,6 +21,7 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -64,9 +64,9 @@ final class Run {
     private final AtomicReference<Traces> traces = new AtomicReference<>(Traces.NONE);
 
     /** Null if all objects run. */
-private @Nullable Part part;
+    private @Nullable Part part;
 
-Run(
+    Run(
             CheckedProgram program,
             PieceSink results,
             OptionalLong perturbation,
@@ -86,23 +86,25 @@ Run(
     }
 
     /** Has only some objects run. It must come before {@link #toEnd}. */
-Part restrictTo(BitSet picked, Tapes tapes, boolean wasAllServed) {
-part = new Part(program, picked, tapes, wasAllServed, requestTypes);
-return part;
-}
+    Part restrictTo(BitSet picked, Tapes tapes, boolean wasAllServed) {
+        part = new Part(program, picked, tapes, wasAllServed, requestTypes);
+        return part;
+    }
 
-Promise<?> newPromise(long caller, long number, String callee, String method) {
-Promise<?> named = part == null ? null : part.passedOn(caller, number);
-return named != null ? named : new Promise<>(caller, number, callee, method);
-}
+    Promise<?> newPromise(long caller, long number, String callee, String method) {
+        Promise<?> named = part == null ? null : part.passedOn(caller, number);
+        return named != null ? named : new Promise<>(caller, number, callee, method);
+    }
 
-Outcome toEnd() {
+    Outcome toEnd() {
         program.objects().forEach(this::create);
         program.requests().forEach(this::deliver);
-        wired.stream().filter(object -> part == null || part.isLive(object.id())).forEach(ActiveObject::start);
-if (part != null) {
-part.start(this);
-}
+        wired.stream()
+                .filter(object -> part == null || part.isLive(object.id()))
+                .forEach(ActiveObject::start);
+        if (part != null) {
+            part.start(this);
+        }
         do {
             motion.awaitStandstill(fullLanes);
         } while (!motion.isAborted() && widenSmallestFullLanes());
@@ -138,7 +140,7 @@ part.start(this);
                 .mapToObj(sender -> new Lane(sender, nameOf(sender), jitter.laneLimitWords()))
                 .toList();
         Chronicle chronicle = new Chronicle(id, tracers.get(id), null);
-chronicle.compareWith(part == null ? null : part.followerOf(id));
+        chronicle.compareWith(part == null ? null : part.followerOf(id));
         wired.add(new ActiveObject(
                 this,
                 new WiredReference(id, object.name(), id),
@@ -165,10 +167,10 @@ chronicle.compareWith(part == null ? null : part.followerOf(id));
         }
         var sent = new Request(
                 ObjectIds.WIRING, "the wiring", type, 0, Encoder.arguments(type, request.arguments()), promise);
-receiver.mailbox.addFromWiring(sent);
-if (part != null) {
-part.fromWiring(request.receiver(), sent);
-}
+        receiver.mailbox.addFromWiring(sent);
+        if (part != null) {
+            part.fromWiring(request.receiver(), sent);
+        }
     }
 
     /** Starts a child, and returns a reference. Once that is unreachable and the child is idle, nothing holds it. */

@@ -1,10 +1,11 @@
 package idem.reference;
-import java.util.stream.Stream;
+
+import idem.verifier.outcome.TapeFormat;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.Objects;
-import idem.verifier.outcome.TapeFormat;
+import java.util.stream.Stream;
 
-import java.nio.IntBuffer;
 /**
  * A request or a reply on a tape.
  *
@@ -47,8 +48,11 @@ record TapeEntry(IntBuffer tape, int at) {
     }
 
     boolean is(Request request) {
-        return exists() && sender() == request.sender() && method() == request.type().number()
-                && hasFuture() == request.type().hasFuture() && Arrays.equals(words(), request.arguments().words());
+        return exists()
+                && sender() == request.sender()
+                && method() == request.type().number()
+                && hasFuture() == request.type().hasFuture()
+                && Arrays.equals(words(), request.arguments().words());
     }
 
     private boolean isLong() {

@@ -1,9 +1,10 @@
 package idem.reference;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Arrays;
 
 import java.nio.IntBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** Compares what one object serves and replies with its own tape. */
 final class TapeFollower {
     private TapeEntry next;
@@ -20,13 +21,16 @@ final class TapeFollower {
     }
 
     void replied(Words reply) {
-        expect(next.exists() && next.isReply() && Arrays.equals(next.words(), reply.words()), "gives another reply than its tape has, after its request ");
+        expect(
+                next.exists() && next.isReply() && Arrays.equals(next.words(), reply.words()),
+                "gives another reply than its tape has, after its request ");
     }
 
     /** Ask at the end. The answer follows the object's name. */
     Optional<String> difference() {
         return Optional.ofNullable(difference)
-                .or(() -> Optional.of("stops short of its tape's end, after its request " + served).filter(_ -> next.exists()));
+                .or(() -> Optional.of("stops short of its tape's end, after its request " + served)
+                        .filter(_ -> next.exists()));
     }
 
     private void expect(boolean isSame, String complaint) {

@@ -1,16 +1,17 @@
 package idem.reference;
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.function.IntConsumer;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Collection;
 
 import java.nio.IntBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** One sender's requests on the tape of their receiver, with their replies. It is read once, from the front. */
 final class TapedChannel {
     private static final int NO_REPLY = -1;

@@ -1,7 +1,8 @@
 package idem.reference;
-import java.util.List;
+
 import idem.api.spi.NamedFuture;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Finds the classes and futures that words from a tape name. Unlike decoding, that runs none of the program's code. */
 final class TapedWords {
@@ -93,7 +94,9 @@ final class TapedWords {
 
     /** Returns what an element of an array takes. */
     private static int bytesOf(Class<?> primitive) {
-        return primitive == byte.class ? 1 : primitive == long.class || primitive == double.class ? Long.BYTES : Integer.BYTES;
+        return primitive == byte.class
+                ? 1
+                : primitive == long.class || primitive == double.class ? Long.BYTES : Integer.BYTES;
     }
 
     private Class<?> type() {

@@ -75,9 +75,9 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Supplier<Input
 
     SubmittedRun submitTo(ClusterClient client, UUID identity, RunOptions booking, PrintWriter err) {
         if (booking.checks().audit()) {
-PartialAudit.requireAuditable(program);
-}
-long startNs = System.nanoTime() - checkNs;
+            PartialAudit.requireAuditable(program);
+        }
+        long startNs = System.nanoTime() - checkNs;
         long id;
         var upload = new AtomicReference<>(UploadProgress.NONE);
         try (var _ = new ProgressLine(

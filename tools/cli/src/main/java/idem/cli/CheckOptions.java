@@ -24,19 +24,22 @@ final class CheckOptions {
     private boolean withoutSpotChecks;
 
     /**
- * Gains the means to audit any object alone. It is off since every request is then stored, as results are. Turn it on for a run
- * that somebody must be able to check on one machine. See journal/a-second-opinion.md.
- */
-@Option(names = "--audit", description = "Keep every object's requests among the results, for `idem verify --sample` and `idem replay`.")
-private boolean audit;
+     * Gains the means to audit any object alone. It is off since every request is then stored, as results are. Turn it on for a run
+     * that somebody must be able to check on one machine. See journal/a-second-opinion.md.
+     */
+    @Option(
+            names = "--audit",
+            description =
+                    "Keep every object's requests among the results, for `idem verify --sample` and `idem replay`.")
+    private boolean audit;
 
-Checks checks(boolean confirmsByDefault) {
+    Checks checks(boolean confirmsByDefault) {
         if (confirm && withoutConfirming) {
             throw CommandException.badUsage("give either --confirm or --no-confirm, not both");
         }
         Checks chosen = confirm || (confirmsByDefault && !withoutConfirming)
                 ? Checks.CONFIRM
                 : withoutSpotChecks ? Checks.NONE : Checks.SPOT;
-return chosen.withAudit(audit);
+        return chosen.withAudit(audit);
     }
 }

@@ -1,17 +1,17 @@
 package idem.cli;
+
 import idem.cli.manifest.Manifest;
+import idem.cli.report.Table;
 import idem.verifier.outcome.History;
 import java.nio.file.Path;
-import java.util.Locale;
-import java.util.List;
 import java.util.BitSet;
-
+import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import idem.cli.report.Table;
-import idem.cli.report.Json;
+
 /** {@code idem replay}. */
 @Command(
         name = "replay",
@@ -21,10 +21,17 @@ final class ReplayCommand extends Subcommand {
     @Mixin
     private ProgramOptions program = new ProgramOptions();
 
-    @Parameters(index = "1", paramLabel = "OBJECT", description = "A wired object's name. Its children and tasks run too.")
+    @Parameters(
+            index = "1",
+            paramLabel = "OBJECT",
+            description = "A wired object's name. Its children and tasks run too.")
     private String object = "";
 
-    @Option(names = {"--out", "--results"}, required = true, paramLabel = "DIR", description = "The run's results. Nothing is written there.")
+    @Option(
+            names = {"--out", "--results"},
+            required = true,
+            paramLabel = "DIR",
+            description = "The run's results. Nothing is written there.")
     private Path results = Path.of("");
 
     @Mixin
@@ -51,10 +58,15 @@ final class ReplayCommand extends Subcommand {
         }
         audit.differences().stream().map(Table::printable).forEach(stdout()::println);
         if (!audit.differences().isEmpty()) {
-            stdout().println("different: with this program and input, " + object + " does not do what the run recorded");
+            stdout().println(
+                            "different: with this program and input, " + object + " does not do what the run recorded");
             return ExitCode.RUN_FAILED;
         }
-        stdout().printf(Locale.ROOT, "same: %s served its %,d requests as in the run%n", object, histories.get(id).served());
+        stdout().printf(
+                        Locale.ROOT,
+                        "same: %s served its %,d requests as in the run%n",
+                        object,
+                        histories.get(id).served());
         return ExitCode.DONE;
     }
 }

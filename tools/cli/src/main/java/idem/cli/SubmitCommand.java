@@ -120,12 +120,13 @@ final class SubmitCommand extends Subcommand {
         return client.results(run.id());
     }
 
-    private Checks checksOn(ClusterClient client) throws IOException {
+    private Checks checksOn(ClusterClient client) {
         if (twinOf != null) {
             RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
-return confirmed.origin().checks().ofTwin(confirmed.identity());
+            return confirmed.origin().checks().ofTwin(confirmed.identity());
         }
-        Checks chosen = checks.checks(twinElsewhere || ClusterConfig.confirmsByDefault(cluster.folder()));
+        Checks chosen =
+                checks.checks(twinElsewhere || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder())));
         if (chosen.confirm()) {
             TwinSubmitter.requireNodes(client.status());
         }

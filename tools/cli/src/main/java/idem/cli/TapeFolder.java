@@ -1,21 +1,22 @@
 package idem.cli;
-import idem.cli.manifest.Manifest;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.ByteOrder;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import idem.reference.Tapes;
-import java.security.MessageDigest;
-import java.nio.file.Files;
-import idem.cluster.transport.Sha256;
-import idem.verifier.outcome.TapeFormat;
-import java.util.Map;
-import idem.verifier.program.CheckedProgram;
 
-import java.nio.IntBuffer;
+import idem.cli.manifest.Manifest;
+import idem.cluster.transport.Sha256;
 import idem.engine.calls.Values;
+import idem.reference.Tapes;
+import idem.verifier.outcome.TapeFormat;
+import idem.verifier.program.CheckedProgram;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** The tapes among a run's results. Each is checked against the manifest when it is first wanted, and no other is read. */
 final class TapeFolder implements Tapes {
     /** A process can map only some tens of thousands of files, so smaller ones are read. */
@@ -69,10 +70,13 @@ final class TapeFolder implements Tapes {
     private static ByteBuffer read(Path file) throws IOException {
         long size = Files.size(file);
         if (size > Integer.MAX_VALUE) {
-            throw CommandException.badUsage(file + " has over 2 GiB, which is the limit for a tape; verify the whole run instead");
+            throw CommandException.badUsage(
+                    file + " has over 2 GiB, which is the limit for a tape; verify the whole run instead");
         }
         try (FileChannel channel = FileChannel.open(file)) {
-            return size < MAPPED_FROM_BYTES ? ByteBuffer.wrap(Files.readAllBytes(file)) : channel.map(FileChannel.MapMode.READ_ONLY, 0, size);
+            return size < MAPPED_FROM_BYTES
+                    ? ByteBuffer.wrap(Files.readAllBytes(file))
+                    : channel.map(FileChannel.MapMode.READ_ONLY, 0, size);
         }
     }
 }

@@ -1,7 +1,4 @@
 package idem.cli;
-import java.util.Locale;
-import idem.cluster.transport.Sha256;
-import idem.verifier.program.WiredPublisher;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
@@ -16,18 +13,21 @@ import idem.cli.report.Json;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.Table;
 import idem.cluster.ledger.InputHashes;
+import idem.cluster.transport.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
 import idem.verifier.FolderInput;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
+import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,8 +64,8 @@ final class VerifyCommand extends Subcommand {
     @Mixin
     private FastOption fast = new FastOption();
 
-@Mixin
-private PartOptions part = new PartOptions();
+    @Mixin
+    private PartOptions part = new PartOptions();
 
     /**
      * Catches a record from which results were withheld; there is no gain to measure. It is off since the true record
@@ -84,17 +84,17 @@ private PartOptions part = new PartOptions();
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
-private List<String> aboutPart = List.of();
+    private List<String> aboutPart = List.of();
 
     @Override
     public Integer call() {
         LoadedManifest file = manifest.load(results);
         Manifest recorded = file.manifest();
         if (part.isGiven()) {
-var _ = PartialAudit.accountOf(recorded);
-var _ = tapes();
-}
-if (!checkSignature(file)) {
+            var _ = PartialAudit.accountOf(recorded);
+            var _ = tapes();
+        }
+        if (!checkSignature(file)) {
             json.print(
                     "not signed: the run was not repeated",
                     verdict.put("identity", recorded.identity())
@@ -113,8 +113,12 @@ if (!checkSignature(file)) {
         }
         report(Hashes.differences("input file", recorded.provenance().inputs(), given.byName(), "the input"));
         if (part.isGiven()) {
-report(Hashes.differences("result", recorded.published(), hashesOf(recorded.published().keySet()), tapes().toString()));
-} else if (results != null) {
+            report(Hashes.differences(
+                    "result",
+                    recorded.published(),
+                    hashesOf(recorded.published().keySet()),
+                    tapes().toString()));
+        } else if (results != null) {
             report(Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
         }
         Candidate candidate = Candidate.of(program);
@@ -124,8 +128,9 @@ report(Hashes.differences("result", recorded.published(), hashesOf(recorded.publ
 
         Account account = recorded.account();
         if (part.isGiven()) {
-comparePart(recorded, candidate.program());
-} else if (account == null) { compareSaved(recorded.published(), candidate.program());
+            comparePart(recorded, candidate.program());
+        } else if (account == null) {
+            compareSaved(recorded.published(), candidate.program());
         } else {
             compareAll(recorded.published(), account, candidate.program(), match);
         }
@@ -153,26 +158,38 @@ comparePart(recorded, candidate.program());
     }
 
     private Path tapes() {
-if (results == null) {
-throw CommandException.badUsage("an audit in parts reads the tapes among the run's results; name their folder with --out");
-}
-return results;
-}
+        if (results == null) {
+            throw CommandException.badUsage(
+                    "an audit in parts reads the tapes among the run's results; name their folder with --out");
+        }
+        return results;
+    }
 
-private Map<String, String> hashesOf(Set<String> names) {
-return names.stream().filter(name -> WiredPublisher.isResultName(name) && Files.isRegularFile(tapes().resolve(name)))
-.collect(Collectors.toMap(name -> name, name -> Setup.attempt(() -> Sha256.of(tapes().resolve(name)))));
-}
+    private Map<String, String> hashesOf(Set<String> names) {
+        return names.stream()
+                .filter(name -> WiredPublisher.isResultName(name) && Files.isRegularFile(tapes().resolve(name)))
+                .collect(Collectors.toMap(name -> name, name -> Setup.attempt(() -> Sha256.of(tapes().resolve(name)))));
+    }
 
-private void comparePart(Manifest recorded, CheckedProgram checked) {
-PartOptions.Pick pick = part.pick(checked.objects().size());
-PartialAudit audit = PartialAudit.of(pick.objects(), checked, recorded, tapes(), _ -> {}, stderr());
-report(audit.differences());
-aboutPart = List.of(String.format(Locale.ROOT, "holds in part: the reference confirms the program, the input, and %,d of the %,d objects", audit.repeated(), checked.objects().size()), pick.worth());
-verdict.put("identical", false).put("complete", true).put("objects", checked.objects().size()).put("objects_repeated", audit.repeated()).put("worth", pick.worth());
-}
+    private void comparePart(Manifest recorded, CheckedProgram checked) {
+        PartOptions.Pick pick = part.pick(checked.objects().size());
+        PartialAudit audit = PartialAudit.of(pick.objects(), checked, recorded, tapes(), _ -> {}, stderr());
+        report(audit.differences());
+        aboutPart = List.of(
+                String.format(
+                        Locale.ROOT,
+                        "holds in part: the reference confirms the program, the input, and %,d of the %,d objects",
+                        audit.repeated(),
+                        checked.objects().size()),
+                pick.worth());
+        verdict.put("identical", false)
+                .put("complete", true)
+                .put("objects", checked.objects().size())
+                .put("objects_repeated", audit.repeated())
+                .put("worth", pick.worth());
+    }
 
-private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
+    private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
         var published = new ResultHashes();
         Outcome outcome = ReferenceProgress.run(new Reference(checked), published::add, saved.size(), stderr());
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
@@ -291,9 +308,9 @@ private void compareAll(Map<String, String> saved, Account recorded, CheckedProg
                     + (isJudgedByResults ? "; the example has changed since the run" : ""));
         }
         if (!aboutPart.isEmpty()) {
-return aboutPart;
-}
-String hashes = results == null ? "the hashes of the results" : "the results in " + results;
+            return aboutPart;
+        }
+        String hashes = results == null ? "the hashes of the results" : "the results in " + results;
         if (isJudgedByResults) {
             return List.of("same results: the example " + program.name()
                     + " has changed since the run, so its objects' histories can't be compared; the reference confirms the input and "

@@ -2,7 +2,10 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +28,7 @@ class ConfirmTest {
     }
 
     @Test
-    void aClusterCanConfirmByDefaultAndATwinCanBeWiredElsewhere() {
+    void aClusterCanConfirmByDefaultAndATwinCanBeWiredElsewhere() throws IOException {
         ask("cluster", "init", "--nodes", 1, "--confirm");
         try {
             assertThat(ask("cluster", "up", "--heap", "256m").exitCode()).isZero();
@@ -50,6 +53,10 @@ class ConfirmTest {
             assertThat(ask("results", "--json").out()).contains("\"run\":2", "sha256");
             assertThat(ask("results", 3, "--json").out()).doesNotContain("sha256");
             assertThat(ask("runs").out()).contains("twin of hello");
+
+            Files.writeString(
+                    folder.resolve("cluster/cluster.properties"), "confirm=False\n", StandardOpenOption.APPEND);
+            assertThat(ask("submit", "hello").err()).contains("write true or false");
         } finally {
             ask("cluster", "down");
         }

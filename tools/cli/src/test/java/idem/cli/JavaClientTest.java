@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import idem.client.IdemClient;
@@ -83,6 +84,15 @@ class JavaClientTest {
         assertThat(Invocation.of("verify", echo, "--input", folder.resolve("prices"), "--out", folder.resolve("out"))
                         .exitCode())
                 .isZero();
+    }
+
+    @Test
+    void aRunCanBeAuditedAndConfirmingItTakesNodesForATwin() {
+        assertThatThrownBy(() -> idem.submit(pricing.confirm(true))).hasMessageContaining("--twin");
+        assertThat(idem.submit(pricing.set("shares", "4").confirm(false).audit())
+                        .await(folder.resolve("out"))
+                        .files())
+                .containsKey("idem-audit/0");
     }
 
     @Test

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 public record SameAnswer(Subject subject) implements Checker {
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
-        for (SavedResult result :
-                after.results().stream().skip(before.results().size()).filter(saved -> !subject.isTape(saved.name())).toList()) {
+        for (SavedResult result : after.results().stream()
+                .skip(before.results().size())
+                .filter(saved -> !subject.isTape(saved.name()))
+                .toList()) {
             byte[] expected = subject.results().get(result.name());
             if (expected == null || !Storage.sha256(expected).equals(result.sha256())) {
                 breach.accept("the saved result " + result.name() + " is not the reference's");
@@ -27,8 +29,11 @@ public record SameAnswer(Subject subject) implements Checker {
             return;
         }
         Outcome expected = subject.outcome();
-        List<String> names =
-                last.results().stream().map(SavedResult::name).filter(name -> !subject.isTape(name)).sorted().toList();
+        List<String> names = last.results().stream()
+                .map(SavedResult::name)
+                .filter(name -> !subject.isTape(name))
+                .sorted()
+                .toList();
         compare("list of results", names, List.copyOf(subject.results().keySet()), breach);
         compare("receipt", outcome.receipt(), expected.receipt(), breach);
         compare("report", outcome.report(), expected.report(), breach);

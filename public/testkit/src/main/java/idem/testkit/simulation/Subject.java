@@ -1,9 +1,9 @@
 package idem.testkit.simulation;
-import idem.verifier.outcome.TapeFormat;
 
 import idem.engine.plan.Submission;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.TapeFormat;
 import idem.verifier.program.CheckedProgram;
 import java.util.Collections;
 import java.util.Map;
@@ -17,16 +17,16 @@ public final class Subject {
     private final CheckedProgram program;
     private final NavigableMap<String, byte[]> results = new TreeMap<>();
     private final Outcome outcome;
-private final boolean isAudited;
+    private final boolean isAudited;
     private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
 
     /** Runs the reference. That uses up a checked program, so {@code check} is asked for two. */
     public Subject(Supplier<CheckedProgram> check) {
-this(check, false);
-}
+        this(check, false);
+    }
 
-Subject(Supplier<CheckedProgram> check, boolean isAudited) {
-this.isAudited = isAudited;
+    Subject(Supplier<CheckedProgram> check, boolean isAudited) {
+        this.isAudited = isAudited;
         program = check.get();
         outcome = Reference.run(check.get(), results::put);
     }
@@ -43,12 +43,12 @@ this.isAudited = isAudited;
 
     public Layout inShards(int shards) {
         return layouts.computeIfAbsent(shards, _ -> {
-Submission submission = Submission.inShards(program, shards);
-return new Layout(isAudited ? submission.audited() : submission, program.input());
-});
-}
+            Submission submission = Submission.inShards(program, shards);
+            return new Layout(isAudited ? submission.audited() : submission, program.input());
+        });
+    }
 
-boolean isTape(String result) {
-return isAudited && TapeFormat.isTape(result);
+    boolean isTape(String result) {
+        return isAudited && TapeFormat.isTape(result);
     }
 }

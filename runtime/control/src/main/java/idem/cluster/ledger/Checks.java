@@ -13,17 +13,20 @@ import idem.verifier.stored.Tag;
 public record Checks(
         @Tag(1) boolean confirm,
         @Tag(2) String twinOf,
-        @Tag(3) boolean spot, @Tag(4) boolean audit) {
+        @Tag(3) boolean spot,
+        @Tag(4) boolean audit) {
     public static final Checks NONE = new Checks(false, "", false, false);
     public static final Checks SPOT = new Checks(false, "", true, false);
     public static final Checks CONFIRM = new Checks(true, "", false, false);
 
     /** Returns those of the twin of the run that has these, and this identity. */
-public Checks ofTwin(String identity) { return new Checks(false, identity, false, audit); }
+    public Checks ofTwin(String identity) {
+        return new Checks(false, identity, false, audit);
+    }
 
-public Checks withAudit(boolean wanted) {
-return new Checks(confirm, twinOf, spot, wanted);
-}
+    public Checks withAudit(boolean wanted) {
+        return new Checks(confirm, twinOf, spot, wanted);
+    }
 
     public boolean isTwin() {
         return !twinOf.isEmpty();

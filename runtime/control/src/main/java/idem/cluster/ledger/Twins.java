@@ -44,9 +44,10 @@ public final class Twins {
 
     private static Optional<RunRecord> align(RunRecord run, RunRecord twin) {
         if (run.isRunning() && !twin.isRunning()) {
+            // The brackets keep a replay that the twin disagrees with from disputing what both runs computed.
             String how = twin.state().error().isEmpty()
                     ? "was stopped"
-                    : "failed: " + twin.state().error();
+                    : "failed (" + twin.state().error() + ")";
             return Optional.of(run.after(new RunCommand.Fail("its twin, run " + twin.id() + ", " + how)));
         }
         if (!run.isRunning() && twin.isRunning()) {

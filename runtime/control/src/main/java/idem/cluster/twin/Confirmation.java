@@ -41,7 +41,7 @@ public final class Confirmation {
     private long twinPublishedUs = Long.MAX_VALUE;
     private long agreedUntilNs;
     private boolean hasTwinClaimedAll;
-private boolean haveEndedAlike;
+    private boolean haveEndedAlike;
 
     /**
      * Cuts a command down to the first of its results, as far as the twin has the same. The shard will offer the rest again.
@@ -66,7 +66,7 @@ private boolean haveEndedAlike;
     /** Takes the latest records, and returns why the run must fail, if it must. */
     public Optional<String> review(Side run, Side twin, Roster roster, long nowNs) {
         latestTwin = twin.run();
-hasTwinClaimedAll = twin.coordinator().hasOutcome();
+        hasTwinClaimedAll = twin.coordinator().hasOutcome();
         if (disagreement == null) {
             agreedUntilNs = nowNs;
             compareEnds(run.coordinator(), twin.coordinator());

@@ -196,6 +196,24 @@ class LedgerTest {
                 .containsExactly(2L, 3L);
     }
 
+    @Test
+    void aDisputeOutlivesTheCuttingOfItsErrorButDoesNotPassFromATwinToItsRun() {
+        RunState state = RunState.submitted(blob("plan"), List.of(), 1);
+        Ledger ledger = Ledger.EMPTY;
+        for (Checks checks : List.of(Checks.CONFIRM, Checks.CONFIRM.ofTwin("run"))) {
+            var origin = new Origin("p", blob("jar"), "", blob("inputs"), "25", "", 0, RunOptions.NONE.with(checks));
+            ledger = ledger.apply(new Entry.Submit(checks.isTwin() ? "twin" : "run", origin, state));
+        }
+
+        ledger = ledger.apply(
+                new Entry.Advance(2, new RunCommand.Fail("name".repeat(10_000) + RunState.EITHER_IS_WRONG)));
+
+        assertThat(ledger.running()).isEmpty();
+        assertThat(ledger.runs())
+                .map(run -> RunState.disputesResults(run.state().error()))
+                .containsExactly(false, true);
+    }
+
     private static Ledger runToItsEnd(int shards, SavedResult result) {
         List<BlobRef> packs = IntStream.range(0, shards)
                 .mapToObj(shard -> blob("pack-" + shard))

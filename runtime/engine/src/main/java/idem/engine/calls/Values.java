@@ -316,11 +316,12 @@ public final class Values {
     }
 
     /** Finds a value's class by the two words that name it. */
-public Class<?> classOf(long hash) {
-return readClass(new PlainReader(new int[] {(int) hash, (int) (hash >>> Integer.SIZE)}, 0)).type();
-}
+    public Class<?> classOf(long hash) {
+        return readClass(new PlainReader(new int[] {(int) hash, (int) (hash >>> Integer.SIZE)}, 0))
+                .type();
+    }
 
-private ValueClass readClass(WordReader in) {
+    private ValueClass readClass(WordReader in) {
         long hash = in.getLong();
         int slot = (int) hash & (RECENT_CLASSES - 1);
         ValueClass known = recentByHash[slot];

@@ -1,11 +1,11 @@
 package idem.engine.coordinator;
-import idem.verifier.outcome.TapeFormat;
 
 import idem.engine.protocol.Publications;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.verifier.outcome.TapeFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,11 @@ record TerminationDetector(int epoch, TerminationCounts census, int streak) {
                     + RunState.EITHER_IS_WRONG;
         }
         // Tapes are published after the end, so a run that has gone back since may have saved some.
-Publications withoutTapes = Publications.of(saved.stream().filter(result -> !TapeFormat.isTape(result.name())).toList());
-if (!census.published().equals(Publications.of(saved)) && !census.published().equals(withoutTapes)) {
+        Publications withoutTapes = Publications.of(saved.stream()
+                .filter(result -> !TapeFormat.isTape(result.name()))
+                .toList());
+        if (!census.published().equals(Publications.of(saved))
+                && !census.published().equals(withoutTapes)) {
             return "at the end, the " + census.published().count() + " results that objects had published were not the "
                     + saved.size() + " that were saved: a replay went another way, so the program or a machine is not"
                     + " deterministic, or else Idem has lost some";

@@ -31,7 +31,7 @@ public final class LoadedProgram implements Naming {
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
     private final InputReader input;
-private final boolean isAudited;
+    private final boolean isAudited;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
@@ -66,7 +66,7 @@ private final boolean isAudited;
         firstPack = plan.firstPack();
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
-isAudited = plan.isAudited();
+        isAudited = plan.isAudited();
         input = openInput.apply(plan.input());
     }
 
@@ -153,10 +153,10 @@ isAudited = plan.isAudited();
     }
 
     public boolean isAudited() {
-return isAudited;
-}
+        return isAudited;
+    }
 
-public InputReader input() {
+    public InputReader input() {
         return input;
     }
 

@@ -29,7 +29,8 @@ public record Plan(
         int[] firstPack,
         int[] lastPack,
         SortedMap<Integer, List<String>> patterns,
-        SortedMap<String, List<BlobRef>> input, boolean isAudited) {
+        SortedMap<String, List<BlobRef>> input,
+        boolean isAudited) {
     private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 
     public static Plan decode(byte[] encoded) {
@@ -37,10 +38,10 @@ public record Plan(
     }
 
     Plan audited() {
-return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, true);
-}
+        return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, true);
+    }
 
-byte[] encode() {
+    byte[] encode() {
         return Deflation.deflate(CODEC.encode(this));
     }
 }

@@ -88,11 +88,11 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
     }
 
     /** Has the run keep a tape of each wired object, among its results. */
-public Submission audited() {
-return new Submission(Plan.decode(plan).audited().encode(), packs, originals, shards, line);
-}
+    public Submission audited() {
+        return new Submission(Plan.decode(plan).audited().encode(), packs, originals, shards, line);
+    }
 
-/** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */
+    /** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */
     public List<byte[]> packsAndOriginals() {
         return Stream.concat(packs.stream(), Stream.of(originals)).toList();
     }
@@ -118,7 +118,8 @@ return new Submission(Plan.decode(plan).audited().encode(), packs, originals, sh
                 packing.firstPack(),
                 packing.lastPack(),
                 patternsIn(program),
-                input.get(), false);
+                input.get(),
+                false);
         PlacementOrder line = partition.line();
         if (together != Together.NONE
                 && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {

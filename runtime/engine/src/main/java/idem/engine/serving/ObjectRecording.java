@@ -3,10 +3,7 @@ package idem.engine.serving;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.spi.NamedFuture;
-import idem.engine.calls.FlatLayout;
-import idem.engine.calls.Run;
 import idem.engine.calls.Stub;
-import idem.engine.calls.Words;
 import idem.engine.channels.ChannelTap;
 import idem.engine.channels.EntryReader;
 import idem.engine.channels.Inbox;
@@ -32,7 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,14 +121,14 @@ final class ObjectRecording implements Externals {
         futures.addAll(ChannelTap.futuresAhead(inbox));
     }
 
-/** Takes a request of a run, which has just been served, and perhaps the future that the run carries. */
-void request(long sender, int method, int[] arguments, @Nullable NamedFuture<?> carried) {
-requests++;
-tape.request(sender, method, arguments, 0, arguments.length);
-if (carried != null) {
-futures.add(carried);
-}
-}
+    /** Takes a request of a run, which has just been served, and perhaps the future that the run carries. */
+    void request(long sender, int method, int[] arguments, @Nullable NamedFuture<?> carried) {
+        requests++;
+        tape.request(sender, method, arguments, 0, arguments.length);
+        if (carried != null) {
+            futures.add(carried);
+        }
+    }
 
     void askedForSender() {
         tape.askedForSender();

@@ -1,11 +1,11 @@
 package idem.engine.serving;
-import idem.engine.calls.FlatLayout;
-import idem.api.spi.NamedFuture;
-import idem.engine.calls.Words;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.spi.NamedFuture;
+import idem.engine.calls.FlatLayout;
 import idem.engine.calls.Fold;
+import idem.engine.calls.Words;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.OpenRun;
 import idem.engine.frames.ContinuationContext;
@@ -21,7 +21,7 @@ final class RunServer extends OpenRun {
     private int prefetched;
 
     private final @Nullable TapeWriter tapes;
-private ActiveObject object;
+    private ActiveObject object;
     private ContinuationContext strand = ContinuationContext.current();
 
     /** How many requests the last {@link #serve} began, and who sent the last of them. */
@@ -31,7 +31,7 @@ private ActiveObject object;
 
     /** Takes any object, to stand in until the first is served. */
     RunServer(ActiveObject nobody, @Nullable TapeWriter tapes) {
-this.tapes = tapes;
+        this.tapes = tapes;
         object = nobody;
     }
 
@@ -56,8 +56,8 @@ this.tapes = tapes;
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
         if (receiver.recording != null || tapes != null) {
-recordServed(receiver.recording);
-}
+            recordServed(receiver.recording);
+        }
         close(served);
         return failure;
     }
@@ -87,20 +87,20 @@ recordServed(receiver.recording);
         prefetched = sum;
     }
 
-private void recordServed(@Nullable ObjectRecording recording) {
-FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method());
-NamedFuture<?> carried = (NamedFuture<?>) future();
-int futureTag = carried == null ? 0 : Words.briefTag(carried);
-int futureNumber = carried == null ? 0 : Words.briefNumber(carried);
-int[] arguments = new int[layout.words()];
-for (int i = 0, at = first(); i < served; i++, at += step()) {
-layout.expand(array(), rowAt(at), futureTag, futureNumber, arguments);
-if (recording != null) {
-recording.request(senderAt(at), method(), arguments, i == 0 ? carried : null);
-}
-if (tapes != null) {
-tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
-}
-}
-}
+    private void recordServed(@Nullable ObjectRecording recording) {
+        FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method());
+        NamedFuture<?> carried = (NamedFuture<?>) future();
+        int futureTag = carried == null ? 0 : Words.briefTag(carried);
+        int futureNumber = carried == null ? 0 : Words.briefNumber(carried);
+        int[] arguments = new int[layout.words()];
+        for (int i = 0, at = first(); i < served; i++, at += step()) {
+            layout.expand(array(), rowAt(at), futureTag, futureNumber, arguments);
+            if (recording != null) {
+                recording.request(senderAt(at), method(), arguments, i == 0 ? carried : null);
+            }
+            if (tapes != null) {
+                tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
+            }
+        }
+    }
 }

@@ -123,10 +123,10 @@ public final class Server {
                 sends.beginTurn(object, object.id);
                 turn(object);
                 passOn();
-if (services.tapes != null) {
-services.tapes.endTurn(object.id);
-}
-if (population.observer != null) {
+                if (services.tapes != null) {
+                    services.tapes.endTurn(object.id);
+                }
+                if (population.observer != null) {
                     population.observer.endTurn(object);
                 }
                 population.endTurn(object, wasHeld);
@@ -320,9 +320,9 @@ if (population.observer != null) {
             future = Words.getLong(entry.array(), argumentsEnd);
         }
         object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
-if (services.tapes != null) {
-services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry.cursor(), argumentsEnd);
-}
+        if (services.tapes != null) {
+            services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry.cursor(), argumentsEnd);
+        }
         if (object.recording != null) {
             object.recording.request(inbox, entry, future);
         }
@@ -477,9 +477,9 @@ services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
         object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
-if (services.tapes != null) {
-services.tapes.reply(reply.array(), wordsInHistory);
-}
+        if (services.tapes != null) {
+            services.tapes.reply(reply.array(), wordsInHistory);
+        }
         sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }
 

@@ -46,8 +46,8 @@ public final class Services extends Activity {
 
     long awaitedSender;
 
-/** Null unless the run is to be audited. */
-final @Nullable TapeWriter tapes;
+    /** Null unless the run is to be audited. */
+    final @Nullable TapeWriter tapes;
 
     /** Set only while it is safe to take. */
     @Nullable
@@ -55,9 +55,8 @@ final @Nullable TapeWriter tapes;
 
     /** Takes what objects publish. */
     public interface ResultSink {
-/** Stands for the publisher of the objects' tapes. */
-long TAPES = -4;
-
+        /** Stands for the publisher of the objects' tapes. */
+        long TAPES = -4;
 
         void append(long object, String name, byte[] piece);
 
@@ -108,7 +107,7 @@ long TAPES = -4;
         this.population = population;
         this.tasks = tasks;
         this.results = results;
-tapes = population.program().isAudited() ? new TapeWriter(results) : null;
+        tapes = population.program().isAudited() ? new TapeWriter(results) : null;
     }
 
     @Override

@@ -1,8 +1,9 @@
 package idem.engine.serving;
-import java.nio.ByteBuffer;
-import idem.verifier.program.ObjectIds;
+
 import idem.engine.calls.WordList;
 import idem.verifier.outcome.TapeFormat;
+import idem.verifier.program.ObjectIds;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Appends what each wired object serves and replies to its tape, as {@link TapeFormat} lays that out. */

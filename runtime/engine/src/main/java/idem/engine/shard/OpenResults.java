@@ -76,10 +76,13 @@ final class OpenResults {
     }
 
     List<String> namesOf(long object) {
-return byName.entrySet().stream().filter(open -> open.getValue().object == object).map(Map.Entry::getKey).toList();
-}
+        return byName.entrySet().stream()
+                .filter(open -> open.getValue().object == object)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
 
-/** Returns the first name of each object's open results. */
+    /** Returns the first name of each object's open results. */
     Map<Long, String> firstByObject() {
         return byName.entrySet().stream()
                 .collect(Collectors.toMap(open -> open.getValue().object, Map.Entry::getKey, (first, _) -> first));

@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -49,9 +48,9 @@ final class Results implements Services.ResultSink {
     private static final System.Logger LOG = System.getLogger(Results.class.getName());
 
     /** A tape's name is its object's, so it can take no other result's place. */
-private static final Ordinal OF_TAPE = new Ordinal(TAPES, 0, List.of());
+    private static final Ordinal OF_TAPE = new Ordinal(TAPES, 0, List.of());
 
-private final int shard;
+    private final int shard;
     private final int incarnation;
     private final ShardEnvironment world;
     private final Driver driver;
@@ -111,11 +110,11 @@ private final int shard;
     }
 
     /** Publishes the objects' tapes, if they have any. The run must have ended. */
-void publishTapes() {
-open.namesOf(TAPES).forEach(name -> add(name, new byte[0], OF_TAPE));
-}
+    void publishTapes() {
+        open.namesOf(TAPES).forEach(name -> add(name, new byte[0], OF_TAPE));
+    }
 
-/** Names, for each object that has any, the first result that it has appended to and not published. */
+    /** Names, for each object that has any, the first result that it has appended to and not published. */
     Map<Long, String> unpublished() {
         return open.firstByObject();
     }
@@ -301,9 +300,13 @@ open.namesOf(TAPES).forEach(name -> add(name, new byte[0], OF_TAPE));
                 results.stream().map(result -> result.trace.offeredAt(nowUs)).toList();
         Map<String, Ordinal> ordinals = new LinkedHashMap<>();
         if (incarnation != ExecutionState.FIRST_INCARNATION) {
-            results.stream().filter(result -> result.ordinal.object() != TAPES).forEach(result -> ordinals.put(
-                    result.name,
-                    toldPatterns.add(result.ordinal.object()) ? result.ordinal : result.ordinal.withoutPatterns()));
+            results.stream()
+                    .filter(result -> result.ordinal.object() != TAPES)
+                    .forEach(result -> ordinals.put(
+                            result.name,
+                            toldPatterns.add(result.ordinal.object())
+                                    ? result.ordinal
+                                    : result.ordinal.withoutPatterns()));
         }
         world.network()
                 .toCoordinator(

@@ -395,15 +395,15 @@ public final class Shard {
     }
 
     /** Publishes what had to wait for the run's end, and says whether all that is saved. It must not be runnable. */
-public boolean windUp() {
-if (!parts.world.program().isAudited()) {
-return true;
-}
-parts.results.publishTapes();
-return parts.results.unsaved() == 0;
-}
+    public boolean windUp() {
+        if (!parts.world.program().isAudited()) {
+            return true;
+        }
+        parts.results.publishTapes();
+        return parts.results.unsaved() == 0;
+    }
 
-/** Returns this shard's part of the outcome. It must not be runnable. */
+    /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
         return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
     }

@@ -194,7 +194,10 @@ public final class ClusterClient implements AutoCloseable {
         int[] cores = coresByNode();
         try (Uploads uploads = new Uploads(blobs, program.input(), onProgress)) {
             return submit(
-                    identity, booking.checks().audit(), program, cores,
+                    identity,
+                    booking.checks().audit(),
+                    program,
+                    cores,
                     jar,
                     inputHashes,
                     uploads,
@@ -211,7 +214,10 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     private long submit(
-            UUID identity, boolean isAudited, CheckedProgram program, int[] cores,
+            UUID identity,
+            boolean isAudited,
+            CheckedProgram program,
+            int[] cores,
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Uploads uploads,
@@ -224,7 +230,7 @@ public final class ClusterClient implements AutoCloseable {
             submission = Submission.of(
                     program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
             submission = isAudited ? submission.audited() : submission;
-uploads.start(submission.plan());
+            uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
             uploads.start(hashes);

@@ -111,7 +111,11 @@ public record ClusterConfig(
         try (Reader reader = Files.newBufferedReader(folder.resolve(FILE))) {
             values.load(reader);
         }
-        return !values.getProperty("confirm", "false").strip().equals("false");
+        String value = values.getProperty("confirm", "false").strip();
+        if (!value.equals("true") && !value.equals("false")) {
+            throw new IOException(folder.resolve(FILE) + " has confirm=" + value + "; write true or false there");
+        }
+        return value.equals("true");
     }
 
     public static boolean existsIn(Path folder) {

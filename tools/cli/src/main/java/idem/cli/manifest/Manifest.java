@@ -1,11 +1,11 @@
 package idem.cli.manifest;
-import idem.verifier.outcome.TapeFormat;
 
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.TapeFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public record Manifest(
         @Nullable Account account) {
     private static final String AUDIT = "audit";
 
-public Manifest {
+    public Manifest {
         results = new TreeMap<>(results);
     }
 
@@ -79,22 +79,22 @@ public Manifest {
             words.add("spot-checks");
         }
         if (origin.checks().audit()) {
-words.add(AUDIT);
-}
-if (RunState.disputesResults(error)) {
+            words.add(AUDIT);
+        }
+        if (RunState.disputesResults(error)) {
             words.add("disputed");
         }
         return words;
     }
 
-public boolean hasTapes() {
-return checks.contains(AUDIT);
-}
+    public boolean hasTapes() {
+        return checks.contains(AUDIT);
+    }
 
-/** Returns the {@link #results} that the program has published. */
-public Map<String, String> published() {
-Map<String, String> own = new TreeMap<>(results);
-own.keySet().removeIf(name -> hasTapes() && TapeFormat.isTape(name));
-return own;
-}
+    /** Returns the {@link #results} that the program has published. */
+    public Map<String, String> published() {
+        Map<String, String> own = new TreeMap<>(results);
+        own.keySet().removeIf(name -> hasTapes() && TapeFormat.isTape(name));
+        return own;
+    }
 }
