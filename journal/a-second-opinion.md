@@ -19,7 +19,7 @@ copies its ticket. As two runs they could deadlock: a twin that was crowded out 
 
 **Finding the first object.** The first version compared the histories' milestones. In the simulator it named no object in 8 of 9 disagreements, since the next milestone may be a quarter of the run away, and by then a
 program with feedback differs everywhere. A history also leaves out what an object sends, so it would blame the receiver. Now both sides log how each turn ended, with a hash of what was sent. They end
-many turns after the same requests, and the earliest that differs is the object whose product was flipped, unless its shard has moved.
+many turns after the same requests, and the earliest that differs is the object whose product was flipped, unless its shard has moved since.
 
 ## Replaying a stretch
 | what is recorded (only the last was built) | verdict |

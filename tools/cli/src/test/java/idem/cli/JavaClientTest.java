@@ -87,7 +87,7 @@ class JavaClientTest {
     }
 
     @Test
-    void aRunCanBeAuditedAndConfirmingItTakesNodesForATwin() {
+    void aRunCanBeAuditedAndConfirmingItTakesNodesForATwin() throws InterruptedException {
         assertThatThrownBy(() -> idem.submit(pricing.confirm(true))).hasMessageContaining("--twin");
         assertThat(idem.submit(pricing.set("shares", "4").confirm(false).audit())
                         .await(folder.resolve("out"))

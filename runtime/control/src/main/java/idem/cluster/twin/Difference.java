@@ -4,11 +4,13 @@ import idem.engine.coordinator.HistorySurvey;
 import idem.engine.protocol.TurnEnd;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Milestones;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -19,6 +21,9 @@ import java.util.stream.IntStream;
  * @param byRequest they had parted by the end of this request, counted from 1
  */
 record Difference(int object, long byRequest) {
+    /** One side's sums less the other's. A shard that moves counts from zero again, but until then this stays the same. */
+    private record Lead(long sent, long sentHash) {}
+
     /** Lists the objects that are seen to differ, beginning with the one that seems to have done so first. */
     static List<Difference> between(HistorySurvey.Findings run, HistorySurvey.Findings twin) {
         Map<Difference, TurnEnd> twinsTurns = new HashMap<>();
@@ -28,10 +33,17 @@ record Difference(int object, long byRequest) {
                 .sorted(Comparator.comparingLong(TurnEnd::timeUs))
                 .toList();
         Set<Integer> named = new HashSet<>();
-        List<Difference> inTurns = shared.stream()
-                .filter(turn -> differ(turn, twinsTurns.getOrDefault(at(turn), turn)) && named.add(turn.object()))
-                .map(Difference::at)
-                .toList();
+        Map<Integer, Lead> leads = new HashMap<>();
+        List<Difference> inTurns = new ArrayList<>();
+        for (TurnEnd turn : shared) {
+            TurnEnd other = twinsTurns.getOrDefault(at(turn), turn);
+            var lead = new Lead(turn.sent() - other.sent(), turn.sentHash() - other.sentHash());
+            Lead before = Objects.requireNonNullElse(leads.put(turn.object(), lead), new Lead(0, 0));
+            boolean sentOtherwise = lead.sent == before.sent && lead.sentHash != before.sentHash;
+            if ((sentOtherwise || turn.history() != other.history()) && named.add(turn.object())) {
+                inTurns.add(at(turn));
+            }
+        }
         boolean logsShowTheParting = !inTurns.isEmpty() && !inTurns.getFirst().equals(at(shared.getFirst()));
         List<Difference> inHistories = logsShowTheParting ? List.of() : inHistories(run.histories(), twin.histories());
         return inHistories.isEmpty() ? inTurns : inHistories;
@@ -39,11 +51,6 @@ record Difference(int object, long byRequest) {
 
     private static Difference at(TurnEnd turn) {
         return new Difference(turn.object(), turn.served());
-    }
-
-    /** A shard that has moved has counted what was sent from another point. */
-    private static boolean differ(TurnEnd one, TurnEnd other) {
-        return one.history() != other.history() || (one.sent() == other.sent() && one.sentHash() != other.sentHash());
     }
 
     /** Histories have no times, so the first is the object that had parted after the least share of its requests. */
