@@ -6,6 +6,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## Programs
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
 - [csv-as-people-save-it](csv-as-people-save-it.md): which forms of CSV are read, and which have two readings.
+- [knowing-unchanged-input](knowing-unchanged-input.md): a keyed fingerprint of every byte spares a later submission its hashing.
 - [objects-read-input](objects-read-input.md): how a read waits, what is uploaded, and how a file is held to the same bytes.
 - [parquet](parquet.md): which libraries read and write tables, and how their bytes are kept the same.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
@@ -116,7 +117,10 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
+- [the-slowest-machine](the-slowest-machine.md): lending between neighbours, sparing slow machines, and lost segments.
+- [compiling-before-the-run](compiling-before-the-run.md): why the warm-up's code did not last, and what makes it.
 - [night-on-600](night-on-600.md): the main job at its full size, and what its path waits for there.
+- [million-on-64](million-on-64.md): a million policies on separate machines.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
@@ -127,9 +131,12 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [stubs-as-cursors](stubs-as-cursors.md): the sending side as it was built, what each change gained, and where the time goes now.
 - [fewer-batches](fewer-batches.md): fewer shards for a shuffle, and credit that travels in company.
 - [wide-merges](wide-merges.md): why a merge of 12,000 senders was five times as dear, and the sort that uses all of a node's cores.
+- [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
+- [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
+- [spilling-the-logs](spilling-the-logs.md): logs that outgrow the heap, what else their limit had bounded, and how often checkpoints come.
 - [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
 - [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
 
@@ -146,6 +153,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [finding-loops](finding-loops.md): how the first plain sums got into vectors with the same bits.
+- [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.

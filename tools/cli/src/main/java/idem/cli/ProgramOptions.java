@@ -12,6 +12,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import idem.workloads.Generator;
@@ -25,7 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,6 +40,8 @@ import picocli.CommandLine.Spec;
 final class ProgramOptions {
     /** Some commands check a program many times. */
     private final AtomicBoolean hasWarned = new AtomicBoolean();
+
+    private final BlockingQueue<RunInput> keptFiles = new LinkedBlockingQueue<>();
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command = CommandSpec.create();
@@ -114,11 +119,17 @@ final class ProgramOptions {
         return passedCode;
     }
 
+    /** Returns the files that a {@link #check} has seen the wiring hand to objects, so far. */
+    BlockingQueue<RunInput> keptFiles() {
+        return keptFiles;
+    }
+
     /** Checks and wires the program. {@link Errors} reports whatever this throws. */
     CheckedProgram check() {
         ProgramSource source = source();
         chosenClass = entry == null ? "" : source.entryClass();
         var _ = source.passedCode().thenAccept(passedCode::complete);
+        source.whenFileIsKept(keptFiles::add);
         CheckedProgram checked = Verifier.check(source, settings.isEmpty() ? files() : overlay());
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(checked.warnings(), stderr());

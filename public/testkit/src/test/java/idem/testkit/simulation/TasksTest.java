@@ -35,13 +35,27 @@ class TasksTest {
     private record Loss(long medianNs, long lastNs) {}
 
     @ParameterizedTest
-    @CsvSource({"true, false", "false, false", "false, true"})
+    @CsvSource({"false, false", "false, true"})
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
         Loss inStep = timeLostToAStall(0, lending, shortcuts);
         Loss ahead = timeLostToAStall(STEPS / 2, lending, shortcuts);
         assertThat(Math.min(inStep.medianNs(), inStep.lastNs())).isGreaterThan(SECOND / 2);
         assertThat(ahead.medianNs()).as(LOST).isLessThan(inStep.medianNs() / 4);
         assertThat(ahead.lastNs()).as(LOST).isLessThan(inStep.lastNs() / 4);
+    }
+
+    /**
+     * The node that stalls does a third of the tasks, so a third of the stall is lost however far the others work ahead. If they
+     * did not, the whole stall would be, and lending would no longer make up for it twice over.
+     */
+    @Test
+    void soDoesOneThatLends() {
+        long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, true, false);
+        long[] calmNs = timesOfLastResults(STEPS / 2, 0, true, false);
+        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, false, false);
+        assertThat(stalledNs[LAST_STEPS - 1] - calmNs[LAST_STEPS - 1]).as(LOST).isLessThan(STALL_NS / 3);
+        assertThat(stalledNs[LAST_STEPS / 2]).as(LOST).isLessThan(aloneNs[LAST_STEPS / 2] - STALL_NS);
+        assertThat(stalledNs[LAST_STEPS - 1]).as(LOST).isLessThan(aloneNs[LAST_STEPS - 1] - STALL_NS);
     }
 
     @Test
@@ -138,7 +152,7 @@ class TasksTest {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
         script.cluster.lost = packet -> !lending
                 && PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Lend;
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room;
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);

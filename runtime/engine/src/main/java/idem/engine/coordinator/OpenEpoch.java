@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -133,12 +134,12 @@ final class OpenEpoch {
 
     /** Returns the shares of their cores that the nodes' shards used. */
     DoubleSummaryStatistics busyShares(Map<Integer, Integer> coresByNode) {
-        Map<Integer, Double> shares = new HashMap<>();
-        for (Report.Checkpoint checkpoint : checkpoints.values()) {
-            int node = course.shards().get(checkpoint.shard()).owner().node();
-            shares.merge(node, checkpoint.usage().load() / coresByNode.getOrDefault(node, 1), Double::sum);
-        }
-        return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
+        return perCore(coresByNode, checkpoint -> checkpoint.usage().load());
+    }
+
+    /** Estimates for how long the checkpoints took all the cores of the node that had most. */
+    long costNs(Map<Integer, Integer> coresByNode) {
+        return (long) perCore(coresByNode, CheckpointBudget::costNs).getMax();
     }
 
     long[] byShard(ToLongFunction<Report.Usage> measure) {
@@ -170,6 +171,16 @@ final class OpenEpoch {
                 busy.getMin(),
                 busy.getMax(),
                 busy.getAverage());
+    }
+
+    private DoubleSummaryStatistics perCore(
+            Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Checkpoint> measure) {
+        Map<Integer, Double> shares = new HashMap<>();
+        for (Report.Checkpoint checkpoint : checkpoints.values()) {
+            int node = course.shards().get(checkpoint.shard()).owner().node();
+            shares.merge(node, measure.applyAsDouble(checkpoint) / coresByNode.getOrDefault(node, 1), Double::sum);
+        }
+        return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
     private boolean takesPart(ShardRecord shard) {

@@ -32,8 +32,8 @@ public sealed interface Report {
      * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param loads of the shards that have run for long enough since the last report
-     * @param lendableNs how long its waiting tasks would take, of those that it could lend
-     * @param borrowedNs the same for those that it has borrowed
+     * @param canLend whether it has tasks waiting that other nodes could run
+     * @param borrowers the {@link Direction.Borrowers#digest} of those that it knows
      * @param poll the latest that it has heard
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
@@ -49,8 +49,8 @@ public sealed interface Report {
             Progress progress,
             WorkAtRisk exposure,
             List<ShardLoad> loads,
-            long lendableNs,
-            long borrowedNs,
+            boolean canLend,
+            int borrowers,
             ReplayAgreement agreement,
             long poll,
             List<Checkpoint> checkpoints)
@@ -103,6 +103,9 @@ public sealed interface Report {
 
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
+
+    /** A shard will store no checkpoint of {@code epoch}, since too much of its logs is in flight. It can store a later one. */
+    record CheckpointDeclined(int epoch) implements Report {}
 
     /** Every disk that held part of the shard's checkpoint has said that it lacks it, or has been retired. */
     record CheckpointLost(int shard, int incarnation) implements Report {}

@@ -13,6 +13,7 @@ import idem.engine.links.Header;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
+import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
@@ -93,6 +94,7 @@ public final class Shard {
         }
         SharedBytes body = rest != null ? rest : SharedBytes.of(packet, Header.BATCH_BYTES);
         if (parts.links.receive(packet, body.length())) {
+            checkpointer.inflow.count(body.length(), fromNode != parts.links.nodeOf(parts.index));
             parts.tracer.expect(transit);
             try {
                 parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
@@ -283,7 +285,7 @@ public final class Shard {
     /** Gives up whatever is being stored. */
     public void dismiss() {
         parts.results.cancel();
-
+        parts.links.close();
         var _ = checkpointer.checkpoints.close(-1);
     }
 
@@ -357,6 +359,16 @@ public final class Shard {
                 + parts.futures.sightings().backlogBytes()
                 + parts.population.backlogBytes()
                 + parts.results.backlogBytes();
+    }
+
+    /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file, and says whether it did. */
+    public boolean spill(SpillDisk disk) {
+        return parts.links.spill(disk, tuning().leastSpillBytes(), tuning().largeBatchBytes(), parts.driver::post);
+    }
+
+    /** Says how much its senders would send it again if it were lost or moved. Any thread may read it. */
+    public Inflow inflow() {
+        return checkpointer.inflow;
     }
 
     /** Guesses the memory of its state, from its latest image. Any thread may call it. */
