@@ -498,7 +498,7 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         shards.forEach(index -> runners.tell(index, shard -> {
-            if (!shard.isRunnable() && !shard.hasDeferredObjects() && shard.windUp()) {
+            if (!shard.isRunnable() && !shard.hasDeferredObjects() && !shard.owesTapes()) {
                 network.toCoordinator(shard.findings().toPacket());
             }
         }));

@@ -406,13 +406,17 @@ public final class Shard {
         return new Progress(parts.population.size(), parts.population.requestsServed(), parts.tasks.finished());
     }
 
-    /** Publishes what had to wait for the run's end, and says whether all that is saved. It must not be runnable. */
-    public boolean windUp() {
-        if (!parts.world.program().isAudited()) {
-            return true;
+    /** Publishes its objects' tapes once the run has ended. A restored shard must do so unasked, or no other's would be saved. */
+    private void publishTapesIfDue() {
+        if (standing.ended() && !isRunnable() && !hasDeferredObjects()) {
+            parts.results.publishTapes();
         }
-        parts.results.publishTapes();
-        return parts.results.unsaved() == 0;
+    }
+
+    /** Says whether it has tapes that are yet to be saved. */
+    public boolean owesTapes() {
+        publishTapesIfDue();
+        return parts.world.program().isAudited() && (!standing.ended() || parts.results.unsaved() > 0);
     }
 
     /** Returns this shard's part of the outcome. It must not be runnable. */
@@ -455,6 +459,7 @@ public final class Shard {
 
     /** Gets on with storing results and checkpoints. */
     private void store() {
+        publishTapesIfDue();
         parts.results.advance();
         checkpointer.sealIfReady();
     }
