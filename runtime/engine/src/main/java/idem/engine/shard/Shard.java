@@ -408,7 +408,7 @@ public final class Shard {
 
     /** Publishes its objects' tapes once the run has ended. A restored shard must do so unasked, or no other's would be saved. */
     private void publishTapesIfDue() {
-        if (standing.ended() && !isRunnable() && !hasDeferredObjects()) {
+        if (standing.ended()) {
             parts.results.publishTapes();
         }
     }
