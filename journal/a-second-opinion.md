@@ -55,4 +55,5 @@ The plan was to share the stretches of spot checks. That was given up, since the
 A sender is held to its receivers' tapes, so it needs none of its own, and no sums. The value of a future that was passed on is on no reader's tape. Recording reads would cost every `get`, and repeat a large value for each
 reader, so the audit runs the future's maker too. In the main job that is the catalogue.
 
-At first a shard published its tapes when it was asked for its part of the outcome. The simulator hung: a shard that had answered and was then restored was not asked again, and no new result is saved until the saved ones have been repeated.
+At first a shard published its tapes when it was idle and was asked for its part of the outcome. But no new result is saved until a restored shard has repeated its saved ones, and that shard may not be asked again, or may
+have long tasks to redo. The simulator showed the second. Now a shard publishes them as soon as it knows that the run has ended.
