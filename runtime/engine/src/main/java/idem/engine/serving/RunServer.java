@@ -2,7 +2,10 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.spi.NamedFuture;
+import idem.engine.calls.FlatLayout;
 import idem.engine.calls.Fold;
+import idem.engine.calls.Words;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.OpenRun;
 import idem.engine.frames.ContinuationContext;
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves flat requests in the loop that was generated for their method, until one needs more than a plain call. */
 final class RunServer extends OpenRun {
+
+    private final @Nullable TapeWriter tapes;
     private ActiveObject object;
     private ContinuationContext strand = ContinuationContext.current();
 
@@ -19,7 +24,8 @@ final class RunServer extends OpenRun {
     long lastSender;
 
     /** Takes any object, to stand in until the first is served. */
-    RunServer(ActiveObject nobody) {
+    RunServer(ActiveObject nobody, @Nullable TapeWriter tapes) {
+        this.tapes = tapes;
         object = nobody;
     }
 
@@ -40,8 +46,8 @@ final class RunServer extends OpenRun {
         served = (int) (receiver.served - before);
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
-        if (receiver.recording != null) {
-            receiver.recording.run(this, method(), served, this::senderAt);
+        if (receiver.recording != null || tapes != null) {
+            recordServed(receiver.recording);
         }
         close(served);
         return failure;
@@ -60,5 +66,22 @@ final class RunServer extends OpenRun {
     @Override
     public boolean goesOnTo(int at) {
         return hasRequestAt(at) && !object.interrupted && !strand.suspending();
+    }
+
+    private void recordServed(@Nullable ObjectRecording recording) {
+        FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method());
+        NamedFuture<?> carried = (NamedFuture<?>) future();
+        int futureTag = carried == null ? 0 : Words.briefTag(carried);
+        int futureNumber = carried == null ? 0 : Words.briefNumber(carried);
+        int[] arguments = new int[layout.words()];
+        for (int i = 0, at = first(); i < served; i++, at += step()) {
+            layout.expand(array(), rowAt(at), futureTag, futureNumber, arguments);
+            if (recording != null) {
+                recording.request(senderAt(at), method(), arguments, i == 0 ? carried : null);
+            }
+            if (tapes != null) {
+                tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
+            }
+        }
     }
 }
