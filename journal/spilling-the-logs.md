@@ -33,7 +33,7 @@ We first priced a checkpoint by the time from its call to its commit, times the 
 The price is now four times the snapshots' time, which is about the ratio in the profiles of `million-short` (120 to 31) and `flood`. It is capped at 50 ns a byte, since a first snapshot runs cold code.
 
 Young's formula alone would give a calm run intervals of a minute, and its first loss a wait as long. So it only shortens the interval, once losses have been seen.
-The 6 s of a run with dedicated hubs [were measured](what-a-hop-waits-for.md#second-series), and stay.
+The 6 s of a run with dedicated hubs [were measured](what-a-hop-waits-for.md#second-series) on nodes of one core, and stay for those.
 
 ## Measured
 `bench/run flood --seed 1 --nodes 4` ran in turn on a quiet machine of 32 cores without AVX-512, with heaps of 8 GiB. Every byte was right.
@@ -67,3 +67,13 @@ These are single runs of 16 periods of that eighth, on five cores of a busy mach
 
 What is left is mostly the policies, at 300 MB. Those that wait for an index hold a period's assessments in their own fields, where no count of queues shows them.
 A period's data is always somewhere, so only a wave of checkpoints that follows it from regions to policies to books would store none of it.
+
+## Under faults, on 64 machines
+`million` on 64 machines of 8 cores collapsed under the standard faults, with books' replays of 3 to 10 s. We had only its trace and one status, so the causes below are read from those.
+
+- **Hardly any epoch committed.** The group, lost after 45 s, replayed from the period that had ended after 19. A fault came every 10 s, and stopped the run for about 5.
+  The rest of 6 s began anew at each partial commit and with each leader, so calls came just before the next fault. That rest is now divided by a node's cores.
+- **A replay's queues were stored.** The group's state is 2 MB, but it took 2.5 s to checkpoint and 5.5 s to fetch: its senders' logs had come at once, and 1.4 GB were queued.
+  The next loss then cost more still. A restored shard with deep queues now waits, for up to 10 s, while they move.
+- **The hubs could take no interims,** since their size was guessed from the last image, queues and all. A sink's guess now follows its queues, so it takes one at a trough.
+- **Uploads were paced for machines of one core,** down to 256 KiB a round trip. We suspect that made commits slow. The least window now grows with the holder's cores.

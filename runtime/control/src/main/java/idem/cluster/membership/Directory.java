@@ -161,6 +161,12 @@ public final class Directory implements DiskDirectory {
     }
 
     @Override
+    public int coresOf(int disk) {
+        NodeRecord node = index.byDisk().get(disk);
+        return node == null ? 1 : node.who().cores();
+    }
+
+    @Override
     public int nodeOf(int disk) {
         NodeRecord node = index.byDisk().get(disk);
         return node == null ? -1 : node.node();

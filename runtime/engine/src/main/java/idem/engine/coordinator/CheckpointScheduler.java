@@ -39,7 +39,7 @@ final class CheckpointScheduler {
     /** With much to replay, a rest may shrink to this. */
     private static final long LEAST_RESTS_PER_STALL = 3;
 
-    /** Each round of a run with hubs waits for every node, and so for the slowest of their checkpoints, which no host can see. */
+    /** Each round of a run with hubs waits for every node, and so for the slowest of their checkpoints, which no host can see. This is for nodes of one core. */
     private static final long LEAST_REST_WITH_HUBS_NS = 6_000_000_000L;
 
     private static final long MOST_REPLAY_WITH_HUBS_NS = 3 * MOST_REPLAY_NS;
@@ -49,8 +49,9 @@ final class CheckpointScheduler {
     private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
 
-    private boolean hasHubs;
-    private long earliestWithHubsNs;
+    private long restWithHubsNs;
+    private long restingSinceNs;
+    private boolean replayIsVeryLong;
     private long calledNs;
     private long committedCallNs;
     private long tookNs;
@@ -62,7 +63,7 @@ final class CheckpointScheduler {
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
         budget = new CheckpointBudget(nowNs);
-        earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
+        restingSinceNs = nowNs;
         calledNs = nowNs;
         committedCallNs = nowNs;
 
@@ -71,9 +72,9 @@ final class CheckpointScheduler {
         latestNs = earliestNs;
     }
 
-    /** Hears whether the run is so large that some of its hubs have machines to themselves. */
-    void setHasHubs(boolean dedicated) {
-        hasHubs = dedicated;
+    /** Hears whether the run is so large that some of its hubs have machines to themselves. The more cores a node has, the less a checkpoint holds it up. */
+    void setHubs(boolean dedicated, int coresPerNode) {
+        restWithHubsNs = dedicated ? LEAST_REST_WITH_HUBS_NS / coresPerNode : 0;
     }
 
     void called(long nowNs) {
@@ -92,7 +93,8 @@ final class CheckpointScheduler {
         budget.observe(costNs);
         tookNs = nowNs - calledNs;
         committedCallNs = calledNs;
-        earliestWithHubsNs = nowNs + LEAST_REST_WITH_HUBS_NS;
+        restingSinceNs = nowNs;
+        replayIsVeryLong = false;
         putOff = false;
         replayDueNsByNode.clear();
         nodesAhead.clear();
@@ -110,7 +112,7 @@ final class CheckpointScheduler {
 
     /** Hears how long the replay would take if {@code node} were lost now, and expects that to grow as it has. */
     void heard(long nowNs, int node, long replayNs) {
-        earliestWithHubsNs = replayNs > MOST_REPLAY_WITH_HUBS_NS ? nowNs : earliestWithHubsNs;
+        replayIsVeryLong |= replayNs > MOST_REPLAY_WITH_HUBS_NS;
         double growth = Math.min(1, (double) replayNs / (double) Math.max(1, nowNs - committedCallNs));
         long mostReplayNs = Math.max(MOST_REPLAY_NS, budget.toleratedReplayNs(nowNs, growth));
         double leftNs = (double) (mostReplayNs - replayNs) / growth - (double) tookNs;
@@ -138,7 +140,7 @@ final class CheckpointScheduler {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
                 && nowNs - committedCallNs >= budget.leastIntervalNs(nowNs)
-                && (!hasHubs || nowNs - earliestWithHubsNs >= 0)
+                && (replayIsVeryLong || nowNs - restingSinceNs >= restWithHubsNs)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)
                 && (nowNs - latestNs >= 0 || replayDueNsByNode.values().stream().anyMatch(dueNs -> nowNs - dueNs >= 0));
     }

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 
 /** Takes a shard's checkpoints and interim checkpoints, restores it from them, and knows what losing it would cost. */
 final class Checkpointer {
+    private static final int LEAST_TAKEN_PER_SENT = 3;
+
     final Checkpoints checkpoints;
     final PreCopier interims;
     final Inflow inflow = new Inflow();
@@ -25,6 +27,9 @@ final class Checkpointer {
     private volatile long moveStallNs;
     private volatile long stateBytes;
     private long packetsReceived;
+
+    /** The part of the last image of either kind that queues may account for. */
+    private long imagedQueueBytes;
 
     Checkpointer(ShardParts parts, Slices slices, Pinner pinner, ReplayCheck replays) {
         this.parts = parts;
@@ -49,7 +54,7 @@ final class Checkpointer {
                 .toList());
         stateBytes = in.sizeBytes();
         checkpoints.startFrom(checkpoint, layers, in.chain());
-        interims.observe(0, layers.get(in.chain().length() - 1).lengthBytes());
+        observeImage(0, layers.get(in.chain().length() - 1).lengthBytes());
         parts.meter.inherit(replayNs);
     }
 
@@ -63,7 +68,7 @@ final class Checkpointer {
                 slices.enteredNs(),
                 replayNs(),
                 parts.tasks.redoneNs(),
-                parts.links.logBytes(),
+                parts.links.logBytes() + queueGrowthBytes(),
                 slices.steps(),
                 parts.hasAwakeObjects())) {
             takeInterim(epoch);
@@ -110,6 +115,20 @@ final class Checkpointer {
         return replayNs() - interims.sparedReplayNs();
     }
 
+    boolean sendsLittle() {
+        return inflow.everBytes() > LEAST_TAKEN_PER_SENT * parts.links.sentBytes();
+    }
+
+    /** Much of a sink's image is its queues, so an interim that was too large at their peak may well pay at their trough. */
+    private long queueGrowthBytes() {
+        return sendsLittle() ? parts.post.queuedBytes() - imagedQueueBytes : 0;
+    }
+
+    private void observeImage(long tookNs, long bytes) {
+        interims.observe(tookNs, bytes);
+        imagedQueueBytes = Math.min(bytes, parts.post.queuedBytes());
+    }
+
     private void checkpoint(int epoch) {
         long startNs = slices.beginSnapshot();
         parts.futures.sightings().checkpoint();
@@ -144,7 +163,7 @@ final class Checkpointer {
         Report.Usage usage = parts.meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
-        interims.observe(endNs - startNs, image.newBytes());
+        observeImage(endNs - startNs, image.newBytes());
         interims.checkpointed(endNs);
         checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.post.queuedBytes());
     }
@@ -156,7 +175,7 @@ final class Checkpointer {
         parts.links.flush();
         Image image = shardImage.write(interims.foundation(epoch), null).image();
         long snapshotNs = slices.endSnapshot() - startNs;
-        interims.observe(snapshotNs, image.newBytes());
+        observeImage(snapshotNs, image.newBytes());
         long bytes = interims.send(image, parts.links.logs(), epoch, slices.enteredNs(), replayNs(), slices.steps());
         parts.driver.offered(bytes, snapshotNs);
     }

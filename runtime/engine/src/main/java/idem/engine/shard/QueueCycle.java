@@ -3,6 +3,7 @@ package idem.engine.shard;
 /**
  * Finds the moment at which a shard's checkpoint is smallest. A merge queues all its senders' requests until the slowest has sent
  * its mark, and then serves them at once. So its queues rise and fall, and a checkpoint at a trough need not store them.
+ * A replay fills them far higher, since the senders' logs all come at once, and then drains them for seconds.
  *
  * <p>Shards may take their checkpoints at any time in an epoch, so a wrong guess only delays a commit.
  */
@@ -19,15 +20,23 @@ final class QueueCycle {
     /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
     private static final int STILL_DIVISOR = 2;
 
+    private static final long MOST_STILL_NS = 1_000_000_000;
+
+    private final long largeBytes;
     private final long leastBytes;
     private long queuedBytes;
     private long changedNs;
     private boolean falling;
+
+    /** Whether the shard was restored, and may still be catching up. */
+    private boolean replaying;
+
     private long peakBytes;
 
     /** Queues up to this size are as good as at their last trough. */
     private long lowBytes;
 
+    private long startNs;
     private long troughNs;
 
     /** About the time between two troughs, or 0 until there has been one. */
@@ -36,9 +45,12 @@ final class QueueCycle {
     QueueCycle(long largeBytes) {
         leastBytes = Math.min(largeBytes, USUAL_LEAST_BYTES);
         lowBytes = leastBytes;
+        this.largeBytes = largeBytes;
     }
 
-    void start(long nowNs) {
+    void start(long nowNs, boolean restored) {
+        replaying = restored;
+        startNs = nowNs;
         troughNs = nowNs;
     }
 
@@ -52,13 +64,17 @@ final class QueueCycle {
             cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
             troughNs = nowNs;
             peakBytes = bytes;
+            replaying &= bytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;
         }
     }
 
     /** Says whether a checkpoint that was called for at {@code calledNs} should go on waiting for a trough. */
     boolean isWorthWaiting(long calledNs, long nowNs) {
+        if (replaying && queuedBytes > largeBytes) {
+            return nowNs - changedNs < MOST_STILL_NS && nowNs - calledNs < MOST_WAIT_NS;
+        }
         return queuedBytes > (falling ? leastBytes : lowBytes)
-                && nowNs - changedNs < cycleNs / STILL_DIVISOR
+                && nowNs - changedNs < Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS)
                 && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, MOST_WAIT_NS);
     }
 }

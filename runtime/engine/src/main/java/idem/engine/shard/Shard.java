@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.run.ExecutionState;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
@@ -44,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  * turns with other shards: {@link #pack}, {@link #send}, {@link #stepAside}, and later {@link #runTurn}.
  */
 public final class Shard {
-    private static final int LEAST_TAKEN_PER_SENT = 3;
-
     private final ShardParts parts;
     private final Slices slices;
     private final Pinner pinner;
@@ -240,7 +239,7 @@ public final class Shard {
 
     /** Says whether it can run on before its checkpoint, which must hold whatever it sends to those that have taken theirs. */
     public boolean sendsLittle() {
-        return inflow().everBytes() > LEAST_TAKEN_PER_SENT * parts.links.sentBytes();
+        return checkpointer.sendsLittle();
     }
 
     public void checkpointIfDue() {
@@ -487,7 +486,7 @@ public final class Shard {
         parts.sends.allowSlack(standing.slackWords());
         enter();
         parts.meter.start(slices.enteredNs());
-        queueCycle.start(slices.enteredNs());
+        queueCycle.start(slices.enteredNs(), parts.incarnation > ExecutionState.FIRST_INCARNATION);
     }
 
     private String describe(Channel channel) {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class QueueCycleTest {
     private static final long MS = 1_000_000;
 
-    private final QueueCycle cycle = new QueueCycle(8 << 20);
+    private final QueueCycle cycle = new QueueCycle(128 << 20);
     private long nowMs;
     private long calledMs;
 
@@ -15,6 +15,14 @@ class QueueCycleTest {
     void queuesThatHaveNeverFallenAreNotWaitedFor() {
         assertThat(waitsAfter(500, 50)).isFalse();
         assertThat(waitsAfter(500, 100)).isFalse();
+    }
+
+    @Test
+    void unlessAReplayHasFilledThemAndTheyAreMoving() {
+        cycle.start(0, true);
+        assertThat(waitsAfter(100, 1_000)).isTrue();
+        assertThat(waitsAfter(4_000, 300)).isTrue();
+        assertThat(waitsAfter(1_100, 300)).isFalse();
     }
 
     @Test

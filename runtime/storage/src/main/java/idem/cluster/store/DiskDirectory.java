@@ -23,6 +23,11 @@ public interface DiskDirectory {
     /** Returns the number of the latest process to have served a disk, or -1. */
     int nodeOf(int disk);
 
+    /** Returns how many cores a disk's node has, or 1 if that is not known. */
+    default int coresOf(int disk) {
+        return 1;
+    }
+
     /**
      * Asks the control group where a durable blob is now. For a checkpoint's layer it names only the copies that repair has
      * added. The future fails if no leader answers.

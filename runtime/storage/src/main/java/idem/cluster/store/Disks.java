@@ -73,7 +73,7 @@ final class Disks {
 
     /** Only the loop may call it. */
     UploadWindow uploadWindow(Disk disk) {
-        return uploadWindows.computeIfAbsent(disk.id(), _ -> new UploadWindow(loop));
+        return uploadWindows.computeIfAbsent(disk.id(), _ -> new UploadWindow(loop, directory.coresOf(disk.id())));
     }
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */

@@ -25,12 +25,16 @@ final class UploadWindow {
 
     private final Loop loop;
     private final Queue<IntFunction<CompletableFuture<BlobAnswer>>> waiting = new ArrayDeque<>();
-    private int widthBytes = LEAST_BYTES;
+    private final int leastWidthBytes;
+    private int widthBytes;
     private int usedBytes;
     private long quickestNs = Long.MAX_VALUE;
 
-    UploadWindow(Loop loop) {
+    /** A node of many {@code cores} has a wider link and more to store, and its run's own bytes keep pieces from being quick. */
+    UploadWindow(Loop loop, int cores) {
         this.loop = loop;
+        leastWidthBytes = Math.clamp((long) LEAST_BYTES * cores, LEAST_BYTES, MOST_BYTES);
+        widthBytes = leastWidthBytes;
     }
 
     /** Queues a sender, which is told the most bytes that its piece may have, and returns the disk's answer. */
@@ -56,7 +60,7 @@ final class UploadWindow {
         usedBytes -= bytes;
         quickestNs = done ? Math.min(quickestNs, tookNs) : quickestNs;
         boolean quick = done && tookNs - quickestNs < MOST_QUEUEING_NS;
-        widthBytes = Math.clamp(quick ? widthBytes + LEAST_BYTES / 4 : widthBytes / 2, LEAST_BYTES, MOST_BYTES);
+        widthBytes = Math.clamp(quick ? widthBytes + LEAST_BYTES / 4 : widthBytes / 2, leastWidthBytes, MOST_BYTES);
         admit();
     }
 }

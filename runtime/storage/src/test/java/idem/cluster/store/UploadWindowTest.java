@@ -21,7 +21,7 @@ class UploadWindowTest {
     private static final int PIECES = 400;
 
     private final VirtualLoop loop = new VirtualLoop();
-    private final UploadWindow window = new UploadWindow(loop);
+    private final UploadWindow window = new UploadWindow(loop, 1);
     private final List<Long> queuedNs = new ArrayList<>();
     private long sentBytes;
     private long linkFreeNs;
