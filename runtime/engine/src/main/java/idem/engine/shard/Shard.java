@@ -1,6 +1,5 @@
 package idem.engine.shard;
 
-import idem.engine.run.ExecutionState;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
@@ -21,6 +20,7 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.replay.Sample;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Progress;
 import idem.engine.run.RunState;
 import idem.engine.scheduling.Demand;
