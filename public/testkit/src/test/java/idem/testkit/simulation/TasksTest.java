@@ -34,8 +34,15 @@ class TasksTest {
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
+    /** Who may borrow the worker's tasks. */
+    private enum Borrowers {
+        NOBODY,
+        ALL_BUT_THE_CLOCKS_NODE,
+        ALL
+    }
+
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true"})
+    @CsvSource({"true, false", "false, false", "false, true"})
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
         Loss inStep = timeLostToAStall(0, lending, shortcuts);
         Loss ahead = timeLostToAStall(STEPS / 2, lending, shortcuts);
@@ -50,9 +57,9 @@ class TasksTest {
      */
     @Test
     void soDoesOneThatLends() {
-        long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, true, false);
-        long[] calmNs = timesOfLastResults(STEPS / 2, 0, true, false);
-        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, false, false);
+        long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, false);
+        long[] calmNs = timesOfLastResults(STEPS / 2, 0, Borrowers.ALL, false);
+        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false);
         assertThat(stalledNs[LAST_STEPS - 1] - calmNs[LAST_STEPS - 1]).as(LOST).isLessThan(STALL_NS / 3);
         assertThat(stalledNs[LAST_STEPS / 2]).as(LOST).isLessThan(aloneNs[LAST_STEPS / 2] - STALL_NS);
         assertThat(stalledNs[LAST_STEPS - 1]).as(LOST).isLessThan(aloneNs[LAST_STEPS - 1] - STALL_NS);
@@ -133,14 +140,16 @@ class TasksTest {
     }
 
     private static void assertLendingDoesNotSlowIt(boolean shortcuts) {
-        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true, shortcuts);
-        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false, shortcuts);
+        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, shortcuts);
+        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.NOBODY, shortcuts);
         assertThat(withNs[LAST_STEPS - 1]).as(LOST).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
     }
 
+    /** The node that stalls borrows nothing here, so the stall takes no core from the tasks. */
     private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts) {
-        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending, shortcuts);
-        long[] calmNs = timesOfLastResults(lag, 0, lending, shortcuts);
+        Borrowers borrowers = lending ? Borrowers.ALL_BUT_THE_CLOCKS_NODE : Borrowers.NOBODY;
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, borrowers, shortcuts);
+        long[] calmNs = timesOfLastResults(lag, 0, borrowers, shortcuts);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
@@ -148,11 +157,15 @@ class TasksTest {
     }
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
-    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending, boolean shortcuts) {
+    private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
-        script.cluster.lost = packet -> !lending
-                && PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room;
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room
+                && switch (borrowers) {
+                    case NOBODY -> true;
+                    case ALL_BUT_THE_CLOCKS_NODE -> room.node() == script.machineOf("clock").node.number;
+                    case ALL -> false;
+                };
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);

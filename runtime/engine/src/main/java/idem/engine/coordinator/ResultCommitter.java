@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Decides which published results are saved, and tells their shards once they are. A result is proposed only if it takes no
@@ -96,12 +97,11 @@ final class ResultCommitter {
             return;
         }
         var kept = new Direction.ChunksKept(stored.shard(), stored.incarnation(), stored.chunks());
-        record(
-                new RunCommand.Keep(stored.chunks()),
-                node,
-                stored.shard(),
-                stored.incarnation(),
-                () -> network.toHost(node, kept.toPacket()));
+        record(new RunCommand.Keep(stored.chunks()), node, stored.shard(), stored.incarnation(), isApplied -> {
+            if (isApplied) {
+                network.toHost(node, kept.toPacket());
+            }
+        });
     }
 
     List<SavedResult> saved() {
@@ -140,28 +140,28 @@ final class ResultCommitter {
 
     private void saveIfAdmitted(int node, Report.Published published) {
         if (gate.admits(node, published, saved())) {
-            save(node, published, () -> receipts.applied(node, published));
+            save(node, published, _ -> receipts.applied(node, published));
             return;
         }
         Report.Published repeats = gate.repeats(published);
         if (!repeats.results().isEmpty()) {
-            save(node, repeats, () -> {});
+            save(node, repeats, _ -> {});
         }
     }
 
-    private void save(int node, Report.Published published, Runnable whenApplied) {
+    private void save(int node, Report.Published published, Consumer<Boolean> whenOver) {
         var command = new RunCommand.Save(
                 published.shard(), published.incarnation(), published.results(), published.traces());
-        record(command, node, published.shard(), published.incarnation(), whenApplied);
+        record(command, node, published.shard(), published.incarnation(), whenOver);
     }
 
-    /** Proposes a command that names chunks, and has the shard store again any that too few machines hold. */
-    private void record(RunCommand command, int node, int shard, int incarnation, Runnable whenApplied) {
+    /** Proposes a command that names chunks, and has the shard store again any that too few machines hold. Otherwise it says whether that is known to be applied. */
+    private void record(RunCommand command, int node, int shard, int incarnation, Consumer<Boolean> whenOver) {
         var _ = proposer.propose(command).whenComplete((_, failure) -> {
             List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
-            if (failure == null) {
-                proposer.underLock(whenApplied);
-            } else if (!lacking.isEmpty()) {
+            if (lacking.isEmpty()) {
+                proposer.underLock(() -> whenOver.accept(failure == null));
+            } else {
                 network.toHost(node, new Direction.StoreAgain(shard, incarnation, lacking).toPacket());
             }
         });

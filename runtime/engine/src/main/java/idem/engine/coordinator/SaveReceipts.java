@@ -5,10 +5,10 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Tells a shard that its results are saved, but only once the run's state has them. A command can be applied with no
@@ -18,7 +18,7 @@ final class SaveReceipts {
     private record Applied(int node, Report.Published published) {}
 
     private final Network network;
-    private final List<Applied> awaitingState = new ArrayList<>();
+    private final Map<Integer, Applied> awaitingByShard = new TreeMap<>();
     private List<SavedResult> saved = List.of();
 
     SaveReceipts(Network network) {
@@ -32,16 +32,19 @@ final class SaveReceipts {
 
     /** Takes the results in a later state. A shard that still gets no answer will report again. */
     void see(List<SavedResult> results) {
+        boolean grew = results.size() > saved.size();
         saved = results;
-        awaitingState.forEach(this::answer);
-        awaitingState.clear();
+        if (grew) {
+            awaitingByShard.values().forEach(this::answer);
+            awaitingByShard.clear();
+        }
     }
 
-    /** Hears that a command to save these has been applied, which may be just before the state that it led to is seen. */
+    /** Hears that a command to save these has been applied, or has been given up on and may yet be. The state that it leads to may come later. */
     void applied(int node, Report.Published published) {
         var applied = new Applied(node, published);
         if (!answer(applied)) {
-            awaitingState.add(applied);
+            awaitingByShard.put(published.shard(), applied);
         }
     }
 

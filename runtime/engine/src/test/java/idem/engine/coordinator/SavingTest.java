@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,8 @@ class SavingTest {
 
     private final List<Direction> told = new ArrayList<>();
     private final Coordinator coordinator = new Coordinator(new Listening(), UNUSED, this::apply, () -> 0);
+    private final List<RunCommand> late = new ArrayList<>();
+    private boolean givesUp;
     private RunState state = RunState.submitted(BLOB, List.of(), 1);
 
     @BeforeEach
@@ -45,6 +48,18 @@ class SavingTest {
     void theOwnerIsToldOnceItsResultsAreSaved() {
         publish(0, ExecutionState.FIRST_INCARNATION);
         assertThat(state.results()).isEqualTo(RESULTS);
+        assertThat(told).containsExactly(new Direction.Saved(0, ExecutionState.FIRST_INCARNATION, "sum"));
+    }
+
+    @Test
+    void soItIsIfTheProposalWasGivenUpOnAndTookEffectLater() {
+        givesUp = true;
+        publish(0, ExecutionState.FIRST_INCARNATION);
+        assertThat(told).isEmpty();
+
+        late.forEach(command -> state = state.apply(command));
+        update();
+
         assertThat(told).containsExactly(new Direction.Saved(0, ExecutionState.FIRST_INCARNATION, "sum"));
     }
 
@@ -105,6 +120,10 @@ class SavingTest {
     }
 
     private CompletableFuture<?> apply(RunCommand command) {
+        if (givesUp) {
+            late.add(command);
+            return CompletableFuture.failedFuture(new TimeoutException());
+        }
         state = state.apply(command);
         return CompletableFuture.completedFuture(null);
     }
