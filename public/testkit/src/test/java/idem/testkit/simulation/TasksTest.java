@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TasksTest {
     private static final int STEPS = 60;
+    private static final int WORK = 2_000;
     private static final int LAST_STEPS = 15;
     private static final long STALL_NS = SECOND * 3 / 4;
     private static final String LOST = "the time after a stall";
@@ -158,7 +159,9 @@ class TasksTest {
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
     private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
-        var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
+        // Two nodes get twice the work, so that the tasks ahead can fill the stall as they do for one.
+        int work = borrowers == Borrowers.ALL_BUT_THE_CLOCKS_NODE ? 2 * WORK : WORK;
+        var script = paced(Workload.sized(Paced.class, "lag=" + lag, "work=" + work), 3, 3, shortcuts);
         script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
                 && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room
                 && switch (borrowers) {
@@ -234,7 +237,7 @@ class TasksTest {
                     sizes.get("steps", 1, STEPS),
                     sizes.get("lag", 0, 0),
                     sizes.get("words", 1, 1),
-                    sizes.get("work", 0, 2_000),
+                    sizes.get("work", 0, WORK),
                     clock,
                     wiring.publisher("step-*"));
             wiring.create("worker", Starter.class, worker).start();
