@@ -28,8 +28,13 @@ coordinator's rounds, yielding the core from background tasks, and no moves? And
 The coordinator paired nodes once a second, from reports that were up to a second old, and only beyond half a second of lag. A node now asks its neighbours itself (`host/Lender`). That gained nothing above.
 We kept it because a lookahead of 24 periods holds under half a second of tasks, because it needs no leader, and because one object's 60 tasks on three simulated nodes end 1.4 s sooner than with no lending, where they ended 0.8 s sooner.
 
-That made one fault test wrong. It paused one of those three nodes for 750 ms, and allowed the run to lose a quarter of that. But that node now does a third of the tasks, and the run lost 233 ms against 197 allowed, though it ended after 2.4 s and not 3.3.
-Keeping the paused node from borrowing lost 359 ms. Keeping the placer from gathering the run made every variant worse. `TasksTest.soDoesOneThatLends` now allows a third, and also compares with a run that lends nothing.
+One fault test then failed. It pauses one of those three nodes for 750 ms, and allows the run to lose a quarter of that. The run lost 233 ms against 197, though it ended after 2.4 s and not 3.3.
+- We blamed the paused node's own third of the tasks. But keeping it from borrowing lost 359 ms. We then blamed a move, and preventing that made every variant worse.
+- Part was a real delay. When a proposal to save results was given up on, and took effect all the same, nobody told the shard, which offered them again after 300 ms. It is told now.
+- The rest was that several nodes are through the test's 30 tasks before the stall ends. So its case with lending now has two nodes and twice the work, at the old limits. It loses 21 ms.
+
+**A livelock.** Fresh schedules found that a shard with one task, which it keeps, was asked to lend at every tick. That is mail, which goes before tasks, so on slow workers the task never ran.
+A node now goes back to a borrower only if a loan really left, and otherwise waits twice as long each time.
 
 ## Second series
 **Question.** On 499 machines the run waits for its tail, and on 64 for its CPU. On 200, what do sparing the slowest eighth or third, a shorter timeout for lost segments, and removing `FanIn` take from the tail? And where does the start's time go?

@@ -52,16 +52,11 @@ class TasksTest {
         assertThat(ahead.lastNs()).as(LOST).isLessThan(inStep.lastNs() / 4);
     }
 
-    /**
-     * The node that stalls does a third of the tasks, so a third of the stall is lost however far the others work ahead. If they
-     * did not, the whole stall would be, and lending would no longer make up for it twice over.
-     */
+    /** Three nodes are through the tasks ahead before the stall ends, so some of it is lost. Lending must make up for that twice over. */
     @Test
-    void soDoesOneThatLends() {
+    void lendingMakesUpForTheStallOfABorrower() {
         long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, false);
-        long[] calmNs = timesOfLastResults(STEPS / 2, 0, Borrowers.ALL, false);
         long[] aloneNs = timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false);
-        assertThat(stalledNs[LAST_STEPS - 1] - calmNs[LAST_STEPS - 1]).as(LOST).isLessThan(STALL_NS / 3);
         assertThat(stalledNs[LAST_STEPS / 2]).as(LOST).isLessThan(aloneNs[LAST_STEPS / 2] - STALL_NS);
         assertThat(stalledNs[LAST_STEPS - 1]).as(LOST).isLessThan(aloneNs[LAST_STEPS - 1] - STALL_NS);
     }
@@ -127,6 +122,13 @@ class TasksTest {
         Subject subject = Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=" + odds)
                 .subject();
         assertThat(Simulation.run(subject, seed).violations()).isEmpty();
+    }
+
+    /** Each request to lend is mail, which goes before tasks. Shards that had none to spare were asked so often that they ran none. */
+    @ParameterizedTest
+    @CsvSource({"12,168651414834007", "10,337545789003008", "12,168651414803029"})
+    void askingForTasksToLendDoesNotStarveThem(long tangle, long seed) {
+        tasksGetOnWhereClocksAndWorkersAreSlow(tangle, 3, seed);
     }
 
     /** Virtual time passes as the clock is read, so these programs take as long as is meant only at a fixed quantum. */

@@ -2,11 +2,14 @@ package idem.engine.host;
 
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
+import idem.engine.shard.Shard;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,6 +24,8 @@ final class Lender {
     /** Asking costs two packets. A node that has found no borrower waits so long before it tries again. */
     private static final int TICKS_BETWEEN_SEARCHES = 6;
 
+    private static final int MOST_TICKS_BETWEEN_SEARCHES = 200;
+
     /** A search asks one more node for so much work. */
     private static final long WAITING_NS_PER_QUESTION = 4_000_000_000L;
 
@@ -33,6 +38,7 @@ final class Lender {
     private final Network network;
     private final RandomGenerator random;
     private final Set<Integer> toAsk = new TreeSet<>();
+    private final Queue<Integer> lentTo = new ConcurrentLinkedQueue<>();
     private List<Integer> borrowers = List.of();
     private List<Integer> neighbours = List.of();
 
@@ -40,6 +46,7 @@ final class Lender {
     private TaskBacklog backlog = TaskBacklog.NONE;
 
     private int ticksToSearch;
+    private int ticksIfRefused = TICKS_BETWEEN_SEARCHES;
 
     Lender(int node, Network network) {
         this.node = node;
@@ -55,6 +62,11 @@ final class Lender {
 
     void tick(TaskBacklog latest) {
         backlog = latest;
+        for (Integer borrower = lentTo.poll(); borrower != null; borrower = lentTo.poll()) {
+            toAsk.add(borrower);
+            ticksToSearch = 0;
+            ticksIfRefused = TICKS_BETWEEN_SEARCHES;
+        }
         if (backlog.isWorthSharing() && !borrowers.isEmpty()) {
             if (--ticksToSearch <= 0) {
                 search();
@@ -77,16 +89,26 @@ final class Lender {
             return;
         }
         backlog = backlog.without(ns);
-        toAsk.add(room.node());
-        ticksToSearch = 0;
+        // A shard may have nothing to spare after all, and each request holds its tasks up.
+        ticksToSearch = ticksIfRefused;
+        ticksIfRefused = Math.min(2 * ticksIfRefused, MOST_TICKS_BETWEEN_SEARCHES);
         double allNs = (double) Math.max(1, TaskBacklog.lendableNs(runners));
         // This is what the node gets through while the loan is away.
         double keptNs = (double) ns / room.spareCores() * backlog.spareCores();
         for (ShardRunner runner : runners) {
             double part = (double) runner.status().lendableNs() / allNs;
             if (part > 0) {
-                runner.send(shard -> shard.lend(room.node(), (long) (part * (double) ns), (long) (part * keptNs)));
+                runner.send(shard -> lendFrom(shard, room.node(), (long) (part * (double) ns), (long) (part * keptNs)));
             }
+        }
+    }
+
+    /** It runs on the shard's worker. */
+    private void lendFrom(Shard shard, int borrower, long ns, long keptNs) {
+        long beforeNs = shard.lendableNs();
+        shard.lend(borrower, ns, keptNs);
+        if (shard.lendableNs() < beforeNs) {
+            lentTo.add(borrower);
         }
     }
 
