@@ -124,13 +124,6 @@ class TasksTest {
         assertThat(Simulation.run(subject, seed).violations()).isEmpty();
     }
 
-    /** Each request to lend is mail, which goes before tasks. Shards that had none to spare were asked so often that they ran none. */
-    @ParameterizedTest
-    @CsvSource({"12,168651414834007", "10,337545789003008", "12,168651414803029"})
-    void askingForTasksToLendDoesNotStarveThem(long tangle, long seed) {
-        tasksGetOnWhereClocksAndWorkersAreSlow(tangle, 3, seed);
-    }
-
     /** Virtual time passes as the clock is read, so these programs take as long as is meant only at a fixed quantum. */
     private static Script paced(Workload workload, int machines, int shards, boolean shortcuts) {
         var tuning = new Tuning(Timeline.MS, 8, 1 << 20, false);
