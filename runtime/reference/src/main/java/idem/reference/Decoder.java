@@ -39,6 +39,11 @@ final class Decoder {
         return arguments;
     }
 
+    /** Reads the first argument of a request to a merged object. */
+    long key(RequestType type) {
+        return ((Number) bare(type.parameters().getFirst())).longValue();
+    }
+
     @Nullable
     Object value() {
         int tag = word();

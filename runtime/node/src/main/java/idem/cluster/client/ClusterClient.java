@@ -206,6 +206,7 @@ public final class ClusterClient implements AutoCloseable {
             uploads.input().add(program.input());
             return submit(
                     identity,
+                    booking.checks().audit(),
                     program,
                     cores,
                     jar,
@@ -225,6 +226,7 @@ public final class ClusterClient implements AutoCloseable {
 
     private long submit(
             UUID identity,
+            boolean isAudited,
             CheckedProgram program,
             int[] cores,
             byte[] jar,
@@ -238,6 +240,7 @@ public final class ClusterClient implements AutoCloseable {
         try {
             submission = Submission.of(
                     program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
+            submission = isAudited ? submission.audited() : submission;
             uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
