@@ -1,12 +1,13 @@
 package idem.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class LenderTest {
     private final List<Integer> asked = new ArrayList<>();
@@ -44,7 +45,8 @@ class LenderTest {
         for (int tick = 0; tick < 500; tick++) {
             int before = asked.size();
             lender.tick(backlogOf(1));
-            asked.subList(before, asked.size()).forEach(node -> lender.lend(new Direction.Room(node, 0, 1000), List.of()));
+            asked.subList(before, asked.size())
+                    .forEach(node -> lender.lend(new Direction.Room(node, 0, 1000), List.of()));
         }
 
         assertThat(asked).hasSizeBetween(3, 10);
