@@ -24,3 +24,6 @@ A typical node was idle for 40% of the calm run, so at this size the run waits f
 | 1.5 | Placing the shards, and the catalogue's first read. |
 
 The longest waits were 2.6 and 2.0 s after the cut, and 5.2 s after the group's node was killed. [The slowest machine](the-slowest-machine.md) has the remedies.
+
+## Second series
+**Question.** On 200 machines, a third of `night` now takes 28.6 s under the standard faults. Does the whole of it keep that time on 499, in the worst of three runs and with a fresh seed? And what does `flood` take there?
