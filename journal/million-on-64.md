@@ -5,3 +5,43 @@
 
 ## First run
 **Question.** On 64 machines of eight cores, does `million` finish under the standard faults, and what does its path wait for?
+
+**It collapsed.** This was `4e8085ff` with seed 1, on VMs with heaps of 21.8 GiB, data disks of 8 GiB and links of about 300 MB/s. It saved 196 of 402 results in 228 s, and none in the next 190.
+By then it had made 87 recoveries, nodes were low on disk, and the control group kept losing its leader. A typical node sent 30 to 40 GB and wrote 17 to 20, and its workers used only 200 to 250 core-seconds.
+Between faults a period took about 0.2 s. Only the client's files were kept, so what follows is read from its trace, one status and the code. None of it was seen in a node's log.
+
+### What filled the disks
+The status, at about 270 s, shows that nothing had committed for 127 s, and nodes with only three shards had under 200 MiB free. Spills take a quarter of a disk at most, and the input is 447 MiB. That leaves layers.
+
+| cause | remedy | test |
+| --- | --- | --- |
+| Only a commit deleted layers. Each abandoned epoch left up to a whole checkpoint, and once the disks were full no epoch could commit, for good. | The call for checkpoints that follows an abandoned epoch carries a retention. Changes of owners still carry none, since the run waits for those. | `DiskUseTest` |
+| An abandoned epoch's uploads went on to their ends. | They stop. | `BlobStoreTest` |
+| Half a layer from a sender that had died stayed for five minutes. | It goes with its epoch. | `BlobFolderTest` |
+| Only the leader that had seen a repaired copy in use knew it for a layer. To the next one it was an orphan, which stays for 30 minutes. A cut of a tenth has about a quarter of all layers repaired, and a leader lasts a minute. | The disk marks such copies. | `LayerRepairTest`, `BlobFolderTest` |
+| Layers could take all but 32 MiB, and results stop at the same line. | Layers leave an eighth of what they take. A fixed reserve would have refused small runs on a laptop's full disk. | `BlobFolderTest` |
+
+A disk now holds its share of the committed checkpoints and their repairs, of any fallbacks, and of one open epoch.
+
+### Why the control group fell
+Nodes' numbers had reached 101 by 307 s, though the faults had restarted only about 15 of the 64. A node restarts itself when its disk refuses checkpoints and its spilled logs have not changed for 30 s.
+All the disks had filled together, so we take it that some twenty nodes did so together, voters among them. That would also be why others had 46 to 48 shards. The voters now wait 60, 90, 120, 150 and 180 s.
+
+### Why failover was slow
+It was not slow for a kill. These are the trace's failovers, in seconds, matched to the faults by their times.
+
+| fault | failovers |
+| --- | --- |
+| a node is killed | 0.23, 0.23, 0.48, 0.72, 0.31, and 1.8 at the end |
+| the leader is killed | 0.49, 0.31, 0.31, and 2.5 at the end |
+| a pause | 4.6, 3.7, 4.0, 1.4 |
+| a cut | 5.5, 1.5 |
+
+The two of 10.7 and 12.7 s run from a cut to the killing of the group ten seconds later. The group had published nothing in between, so what it had waited for was lost with it.
+
+Pauses and cuts wait out a node's [notice of a collection](large-state.md#healthy-nodes-were-evicted), and every node had one standing nearly all the time. It gave notice when two young generations, here 3.6 GB, would not fit
+in the old generation's *committed* size, which begins at 4 GB and then follows its use. But on Java 25, both collectors grow the old generation to its limit before they collect in full: a probe with 400 MB committed made 14 young collections
+and reached 1.9 GB first. An old generation of 1.5 GB gave a notice of 3 s, on top of the usual second.
+
+Now the notice goes by the limit, so it stands for about a fifth of the way from one full collection to the next. The standing notice had also covered long young collections, which in that probe were five to seven times as slow while the heap grew.
+So those have a forecast of their own.

@@ -19,6 +19,7 @@ final class ModelDisk implements RecordLog {
     final Map<String, SeatState> seats = new LinkedHashMap<>();
     private final List<byte[]> index = new ArrayList<>();
     final Set<String> remade = new HashSet<>();
+    final Set<String> repairedLayers = new HashSet<>();
     final Set<String> spoilt = new HashSet<>();
     long history;
     CommitWatermark mark = CommitWatermark.NONE;
@@ -44,6 +45,7 @@ final class ModelDisk implements RecordLog {
         copy.mark = mark;
         copy.draws = draws;
         copy.remade.addAll(remade);
+        copy.repairedLayers.addAll(repairedLayers);
         copy.spoilt.addAll(spoilt);
         return copy;
     }

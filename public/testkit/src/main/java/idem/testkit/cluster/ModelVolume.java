@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A model of the files that hold one process's blobs. */
@@ -74,6 +75,16 @@ final class ModelVolume implements Volume {
     }
 
     @Override
+    public long roomForLayers() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void markAsLayer(String sha256) {
+        disk.repairedLayers.add(sha256);
+    }
+
+    @Override
     public byte @Nullable [] read(String sha256, int size, int offset) {
         return find(sha256)
                 .map(whole -> Arrays.copyOfRange(whole, offset, Math.min(size, offset + BlobRequest.PIECE_BYTES)))
@@ -109,7 +120,11 @@ final class ModelVolume implements Volume {
                 .limit(most)
                 .toList();
         String last = page.size() < most ? null : page.getLast().sha256();
-        return new BlobAnswer.Stock(page, Set.of(), List.copyOf(runs), nowMs(), last);
+        Set<String> repaired = page.stream()
+                .map(DurableCopy::sha256)
+                .filter(disk.repairedLayers::contains)
+                .collect(Collectors.toSet());
+        return new BlobAnswer.Stock(page, Set.of(), repaired, List.copyOf(runs), nowMs(), last);
     }
 
     @Override
@@ -130,6 +145,7 @@ final class ModelVolume implements Volume {
     public void dropUnlessRewritten(DurableCopy orphan) {
         if (stamped(orphan.sha256()).equals(orphan)) {
             disk.blobs.remove(new ModelDisk.Copy(orphan.sha256(), new RetentionClass.Durable()));
+            disk.repairedLayers.remove(orphan.sha256());
         }
     }
 

@@ -9,6 +9,8 @@ import idem.engine.run.RunCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +58,32 @@ class LayerRepairTest {
         assertThat(world.timeline.nowNs() - lostAtNs).isLessThan(seconds(30));
         scene.finish();
         scene.await("the collection", 20, () -> world.copiesOf(layer.sha256()) == 0);
+    }
+
+    @Test
+    void theNextLeaderCollectsTheCopiesThatWereSpentBeforeItCame() {
+        var scene = new Scene(Periods.on(12, 300), 14, 1);
+        World world = scene.world;
+        scene.await(
+                "a layer that no voter holds", 120, () -> offTheVoters(scene).isPresent());
+        BlobRef layer = offTheVoters(scene).orElseThrow();
+        BooleanSupplier isRepaired =
+                () -> world.servers.stream().anyMatch(server -> server.disk.hasDurable(layer.sha256()));
+        world.servers.forEach(server -> server.disk.refusingLayers = true);
+        destroy(world, holdersOf(world, layer).getFirst());
+        scene.await("the repair", 10, isRepaired);
+        world.servers.forEach(server -> server.disk.refusingLayers = false);
+        scene.await(
+                "a commit without the layer",
+                60,
+                () -> !world.history.ledger().layers().contains(layer));
+
+        Server leader = world.leader();
+        world.kill(leader, true);
+        world.boot(leader);
+
+        scene.await("the collection", 20, () -> !isRepaired.getAsBoolean());
+        scene.finish();
     }
 
     /** An overloaded cluster may take longer to miss a machine than the next ones take to go. */

@@ -6,6 +6,8 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,30 @@ class DiskUseTest {
         assertThat(peakBytes).isLessThan(Storage.COPIES * 3 * STATE_BYTES);
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    /** Each is abandoned when some of its layers are stored, as if a shard had declined its checkpoint. */
+    @Test
+    void abandonedEpochsDoNotPileUpWhileNoneCommits() {
+        awaitCommit();
+        awaitCommit();
+        long committed = script.state().committedEpoch();
+        for (int abandoned = 0; abandoned < EPOCHS; abandoned++) {
+            int open = script.state().course().epoch();
+            script.runUntil(() -> script.cluster.machines.stream()
+                            .flatMap(machine -> machine.disk.contents().keySet().stream())
+                            .filter(copy -> copy.epoch() == open)
+                            .count()
+                    >= WORKERS);
+            peakBytes = Math.max(peakBytes, checkpointBytes());
+            var _ = script.cluster.log.leader().propose(new RunCommand.Reassign(open, List.of()));
+            script.runUntil(() -> script.state().course().epoch() > open);
+        }
+        assertThat(script.state().committedEpoch()).isEqualTo(committed);
+        assertThat(peakBytes).isLessThan(Storage.COPIES * 2 * STATE_BYTES);
+
+        script.restart(script.machineOf("worker-0"));
+        assertThat(script.finish().violations()).isEmpty();
     }
 
     private void awaitCommit() {

@@ -142,6 +142,10 @@ public final class Directory implements DiskDirectory {
         return index.byAddress().getOrDefault(address, List.of());
     }
 
+    public synchronized List<Address> voters() {
+        return voters;
+    }
+
     @Override
     public List<Disk> live() {
         return index.live();

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.engine.ports.Retention;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,66 @@ class BlobFolderTest {
 
         BlobAnswer.Stock stock = folder.stock();
         assertThat(stock.nowMs() - stock.durable().getFirst().writtenMs()).isBetween(0L, 60_000L);
+    }
+
+    @Test
+    void aLayerWhoseSenderDiedIsDroppedWithItsEpoch() throws IOException {
+        Content trailing = layer(1, BlobRequest.PIECE_BYTES + 1);
+        folder.write(trailing.write(1, 0, BlobRequest.PIECE_BYTES));
+        folder.write(layer(1, BlobRequest.PIECE_BYTES + 2).write(2, 0, BlobRequest.PIECE_BYTES));
+
+        folder.retainCheckpoints(RUN, new Retention(2, new long[] {Retention.key(1, trailing.sha256())}));
+        folder.write(trailing.write(1, BlobRequest.PIECE_BYTES, 1));
+
+        assertThat(filesIn("uploads")).isEmpty();
+        assertThat(folder.verify(trailing.sha256())).isTrue();
+    }
+
+    @Test
+    void layersLeaveRoomForResults() throws IOException {
+        int roomBytes = 900_000;
+        folder = new BlobFolder(root, () -> BlobStore.HEADROOM_BYTES + roomBytes - bytesOfCopies(), System::nanoTime);
+
+        assertThatThrownBy(() -> {
+                    for (int epoch = 0; epoch < 1000; epoch++) {
+                        store(layer(epoch, 10_000));
+                    }
+                })
+                .hasMessageContaining("is full");
+        store(Content.of(new RetentionClass.Durable(), bytes(roomBytes / 10)));
+
+        assertThat(bytesOfCopies()).isBetween(roomBytes - 20_000L, (long) roomBytes);
+    }
+
+    @Test
+    void aRepairedLayerIsKnownAsOneAfterARestartAndUntilItIsDropped() throws IOException {
+        Content copy = Content.of(new RetentionClass.Durable(), bytes(100));
+        store(copy);
+        store(Content.of(new RetentionClass.Durable(), bytes(200)));
+        folder.markAsLayer(copy.sha256());
+
+        open();
+        folder.dropCheckpoints(RUN);
+        assertThat(folder.stock().repairedLayers()).containsExactly(copy.sha256());
+
+        for (DurableCopy listed : folder.stock().durable()) {
+            folder.dropUnlessRewritten(listed);
+        }
+        store(copy);
+        open();
+        assertThat(folder.stock().repairedLayers()).isEmpty();
+    }
+
+    private void store(Content content) throws IOException {
+        for (BlobRequest.Write write : content.writes(1)) {
+            folder.write(write);
+        }
+    }
+
+    private long bytesOfCopies() {
+        return Stream.of(root.resolve("copies").toFile().listFiles())
+                .mapToLong(File::length)
+                .sum();
     }
 
     private static Content layer(int epoch, int size) {

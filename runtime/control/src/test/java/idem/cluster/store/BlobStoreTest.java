@@ -63,6 +63,22 @@ class BlobStoreTest {
     }
 
     @Test
+    void aLayerThatIsAbandonedIsSentNoFurther() throws Exception {
+        Blobs blobs = start(Shelves.machines(4));
+        List.of(1, 2, 3).forEach(id -> shelves.slow(id, Duration.ofMillis(200)));
+        int size = 8 * BlobRequest.PIECE_BYTES;
+        CompletableFuture<BlobRef> abandoned = blobs.putCheckpoint(1, bytes(size));
+        eventually(() -> shelves.bytesSentBy(0) > BlobRequest.PIECE_BYTES);
+
+        abandoned.cancel(false);
+        blobs.putCheckpoint(2, bytes(size + 2 * BlobRequest.PIECE_BYTES)).get();
+
+        assertThat(shelves.disksWith(new BlobRef(
+                        Content.of(new RetentionClass.Durable(), bytes(size)).sha256(), size, List.of())))
+                .isEmpty();
+    }
+
+    @Test
     void pausedAndDeadHoldersAreReplaced() throws Exception {
         Blobs blobs = start(Shelves.machines(6));
         shelves.pause(1);

@@ -71,7 +71,10 @@ final class Views {
                 course.ended(),
                 reportGapNs);
 
-        Retention retention = since <= course.committed() ? retentionOf(node) : Retention.EVERYTHING;
+        // An abandoned epoch's layers must go before the next are stored, or they could leave no room for any commit.
+        boolean followsAbandoned = checkpointWanted && course.checkpointEpoch() > course.committed() + 1;
+        Retention retention =
+                since <= course.committed() || followsAbandoned ? retentionOf(node) : Retention.EVERYTHING;
         return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, spared);
     }
 
@@ -84,7 +87,7 @@ final class Views {
                         .mapToLong(key -> key)
                         .sorted()
                         .toArray();
-                retentionsByNode.put(host.node(), new Retention(state.course().committed() + 1, inUse));
+                retentionsByNode.put(host.node(), new Retention(state.course().checkpointEpoch(), inUse));
             }
         }
         return retentionsByNode.getOrDefault(node, Retention.EVERYTHING);

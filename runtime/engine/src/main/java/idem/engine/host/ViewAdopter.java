@@ -123,8 +123,10 @@ final class ViewAdopter {
             Set<Integer> newHomes = changes.values().stream().map(Owner::node).collect(Collectors.toSet());
             followers.relay.resubscribe(home -> !emptied.isEmpty() || newHomes.contains(home));
         }
-        if (known <= view.standing().committed()) {
+        if (!view.retention().keepsEverything()) {
             followers.blobs.retainCheckpoints(view.retention());
+        }
+        if (known <= view.standing().committed()) {
             followers.pages.dropIdle();
         }
     }

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -10,6 +11,7 @@ import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,13 +52,13 @@ final class Heap {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
-    private final FullGcPolicy fullGcPolicy = new FullGcPolicy(
-            SmallHeapMode.isCrowded(),
-            isPreTouched()
-                    ? oldPools.stream()
-                            .mapToLong(pool -> pool.getUsage().getInit())
-                            .sum()
-                    : 0);
+    private final List<GarbageCollectorMXBean> youngCollectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> oldPools.stream()
+                    .noneMatch(pool -> List.of(collector.getMemoryPoolNames()).contains(pool.getName())))
+            .toList();
+
+    private final FullGcPolicy fullGcPolicy =
+            new FullGcPolicy(SmallHeapMode.isCrowded(), isPreTouched() ? sumOfOld(MemoryUsage::getInit) : 0);
 
     private final LongSupplier nanoClock;
     private final PauseForecast forecast = new PauseForecast();
@@ -65,8 +67,12 @@ final class Heap {
     private volatile long comingPauseMs;
     private long noticeGivenNs;
     private long weighedNs;
-    private boolean weighing;
+    private boolean tidyingDue;
+    private boolean fullIsNear;
     private volatile boolean weighingWanted;
+    private @Nullable YoungTotals young;
+
+    private record YoungTotals(long count, long tookMs, long oldBytes) {}
 
     Heap(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -97,25 +103,47 @@ final class Heap {
         return comingPauseMs;
     }
 
-    /** Finds out whether two more young collections could bring on a long full one, be it the JVM's or {@link #tidy}'s. */
+    boolean expectsFullCollection() {
+        return fullIsNear;
+    }
+
+    /**
+     * Finds out how long the next collection may take. It may be a full one if {@link #tidy} wants that, or if two more young ones
+     * could fill the old generation. The JVM lets that grow to its greatest size before it collects in full.
+     */
     void lookAhead() {
-        weighing = isWeighingDue();
         long oldBytes = oldBytes();
-        long roomBytes = oldPools.stream()
-                .mapToLong(pool -> pool.getUsage().getCommitted())
-                .sum();
-        long soonBytes = oldBytes + 2 * (Runtime.getRuntime().totalMemory() - roomBytes);
-        boolean near = soonBytes > roomBytes || fullGcPolicy.isDue(soonBytes, soonBytes) || weighing;
-        long pauseMs = forecast.pauseMs(oldBytes);
-        if (comingPauseMs == 0) {
+        noteYoungCollections(oldBytes);
+        long committedBytes = sumOfOld(MemoryUsage::getCommitted);
+        long youngBytes = Runtime.getRuntime().totalMemory() - committedBytes;
+        tidyingDue = isWeighingDue() || fullGcPolicy.isDue(usedBytes(), oldBytes);
+        if (!fullIsNear) {
             noticeGivenNs = nanoClock.getAsLong();
         }
-        comingPauseMs = near && pauseMs >= NOTEWORTHY_PAUSE_MS ? PAUSE_MARGIN * pauseMs : 0;
+        fullIsNear = tidyingDue || oldBytes + 2 * youngBytes > sumOfOld(this::greatestSize);
+        long pauseMs = fullIsNear ? forecast.pauseMs(oldBytes) : forecast.youngPauseMs(committedBytes - oldBytes);
+        comingPauseMs = pauseMs >= NOTEWORTHY_PAUSE_MS ? PAUSE_MARGIN * pauseMs : 0;
+    }
+
+    private void noteYoungCollections(long oldBytes) {
+        var now = new YoungTotals(
+                youngCollectors.stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                        .sum(),
+                youngCollectors.stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum(),
+                oldBytes);
+        if (young != null && now.count > young.count) {
+            long count = now.count - young.count;
+            forecast.collectedYoung((oldBytes - young.oldBytes) / count, (now.tookMs - young.tookMs) / count);
+        }
+        young = now;
     }
 
     void tidy() {
         boolean judgesKnow = comingPauseMs == 0 || nanoClock.getAsLong() - noticeGivenNs > NOTICE_NS;
-        if (judgesKnow && (fullGcPolicy.isDue(usedBytes(), oldBytes()) || weighing)) {
+        if (judgesKnow && tidyingDue) {
             fullGcPolicy.done(liveBytes(), forecast.lastMs());
             weighingWanted = false;
             weighedNs = nanoClock.getAsLong();
@@ -172,13 +200,24 @@ final class Heap {
     }
 
     private long oldBytes() {
-        return oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+        return sumOfOld(MemoryUsage::getUsed);
+    }
+
+    private long sumOfOld(ToLongFunction<MemoryUsage> measure) {
+        return oldPools.stream()
+                .map(MemoryPoolMXBean::getUsage)
+                .mapToLong(measure)
+                .sum();
+    }
+
+    private long greatestSize(MemoryUsage old) {
+        return old.getMax() > 0 ? old.getMax() : maxBytes;
     }
 
     private boolean oldExceeds(double share) {
         for (MemoryPoolMXBean pool : oldPools) {
             MemoryUsage old = pool.getUsage();
-            if (old.getUsed() > share * (old.getMax() > 0 ? old.getMax() : maxBytes)) {
+            if (old.getUsed() > share * greatestSize(old)) {
                 return true;
             }
         }

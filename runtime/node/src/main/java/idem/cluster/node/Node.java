@@ -329,10 +329,11 @@ public final class Node implements AutoCloseable {
                 .or(this::spillsInTheWay);
     }
 
-    /** Only a commit frees spilled logs, and that may be waiting for their room. */
+    /** Only a commit frees spilled logs, and that may be waiting for their room. Voters go last, and one by one. */
     private Optional<String> spillsInTheWay() {
+        int nodesAhead = 1 + member.membership().directory().voters().indexOf(settings.address());
         return Optional.of("its disk is full, and holds messages that only a checkpoint would free")
-                .filter(_ -> spills.isStale() && member.hasUnwritableDisk());
+                .filter(_ -> spills.isStale(nodesAhead) && member.hasUnwritableDisk());
     }
 
     private final class RealMachine implements Machine, LinkListener {

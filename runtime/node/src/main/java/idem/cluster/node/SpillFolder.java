@@ -99,9 +99,9 @@ final class SpillFolder {
         return everWrittenBytes.get();
     }
 
-    /** Says whether it takes up room, and no file has come or gone for long. */
-    boolean isStale() {
-        return usedBytes.get() > 0 && nanoClock.getAsLong() - changedNs > STALE_NS;
+    /** Says whether it takes up room, and no file has come or gone for long, and for as long again for each of the nodes that act on that first. */
+    boolean isStale(int nodesAhead) {
+        return usedBytes.get() > 0 && nanoClock.getAsLong() - changedNs > (1 + nodesAhead) * STALE_NS;
     }
 
     /** Has the writer ask the kernel, which may block. */

@@ -20,6 +20,26 @@ class PauseForecastTest {
     }
 
     @Test
+    void aYoungCollectionIsExpectedToBeSlowOnceTheOldGenerationMustGrow() {
+        forecast.collectedYoung(800 * MIB, 90);
+
+        assertThat(forecast.youngPauseMs(2000 * MIB)).isEqualTo(90);
+        assertThat(forecast.youngPauseMs(0)).isEqualTo(800);
+    }
+
+    @Test
+    void aLongYoungCollectionIsForgottenByDegrees() {
+        forecast.collectedYoung(0, 1200);
+        forecast.collectedYoung(0, 20);
+        assertThat(forecast.youngPauseMs(0)).isEqualTo(900);
+
+        for (int collection = 0; collection < 20; collection++) {
+            forecast.collectedYoung(0, 20);
+        }
+        assertThat(forecast.youngPauseMs(0)).isEqualTo(20);
+    }
+
+    @Test
     void aSlowMachineExpectsToBeSlowAgain() {
         forecast.collected(400 * MIB, 1200);
 

@@ -102,7 +102,7 @@ class SpillFolderTest {
 
         Files.delete(path);
         assertThat(hasRoomAfter(60)).isTrue();
-        assertThat(folder.isStale()).isFalse();
+        assertThat(folder.isStale(0)).isFalse();
         assertThat(writeAll().written()).isCompleted();
     }
 
@@ -119,9 +119,13 @@ class SpillFolderTest {
     @Test
     void filesThatNoCommitFreesBecomeStale() {
         var _ = writeAll();
-        assertThat(folder.isStale()).isFalse();
+        assertThat(folder.isStale(0)).isFalse();
         nowNs += 60_000_000_000L;
-        assertThat(folder.isStale()).isTrue();
+        assertThat(folder.isStale(0)).isTrue();
+        assertThat(folder.isStale(1)).isFalse();
+        nowNs += 30_000_000_000L;
+        assertThat(folder.isStale(1)).isTrue();
+        assertThat(folder.isStale(2)).isFalse();
     }
 
     private boolean hasRoomAfter(int seconds) {

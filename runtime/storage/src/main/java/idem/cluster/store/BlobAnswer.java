@@ -21,12 +21,14 @@ public sealed interface BlobAnswer {
      * Lists a disk's contents, or a page of them.
      *
      * @param doubted those of the durable copies that gave an error when they were last read, or are not known to be synced
+     * @param repairedLayers those of them that were made by {@link BlobRequest.ReplicateLayer}
      * @param nowMs on the clock that stamped the copies
      * @param last the hash after which the next page begins, or null if there is none
      */
     record Stock(
             List<DurableCopy> durable,
             Set<String> doubted,
+            Set<String> repairedLayers,
             List<Long> checkpointedRuns,
             long nowMs,
             @Nullable String last)

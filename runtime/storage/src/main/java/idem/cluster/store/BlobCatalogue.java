@@ -33,6 +33,10 @@ public interface BlobCatalogue {
      */
     record Disposal(boolean halted, Set<String> spared, Set<String> givenUp) {
         public static final Disposal USUAL = new Disposal(false, Set.of(), Set.of());
+
+        boolean allows(String sha256) {
+            return !halted && !spared.contains(sha256);
+        }
     }
 
     /** Reflects every change that was committed before the call, or fails: what it leaves out may be deleted. */

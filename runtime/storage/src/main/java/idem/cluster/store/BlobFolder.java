@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +25,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * uploads/NUMBER             being written, or spare; never read
  * copies/SHA256              a durable blob
  * copies/SHA256_RUN_EPOCH    a layer of a checkpoint
+ * repaired/SHA256            empty; says that the durable copy is only a layer
  * </pre>
  *
  * Content that is put on two shelves is two files, so that dropping one epoch can't take what a later one needs.
@@ -48,6 +50,12 @@ public final class BlobFolder implements Volume {
 
     static final String COPIES = "copies";
     private static final String UPLOADS = "uploads";
+    private static final String REPAIRED = "repaired";
+
+    /** Layers can be computed again, and results and votes can't. So layers leave a byte free for each so many that they take. */
+    private static final int LAYER_BYTES_PER_RESERVED = 8;
+
+    private static final long MOST_RESERVED_BYTES = 512 << 20;
 
     /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
@@ -57,8 +65,8 @@ public final class BlobFolder implements Volume {
     private final TemporaryFiles drafts;
     private final Path copies;
 
-    /** The copies that belong to checkpoints, by their hashes. Each commit goes through them, so they are kept apart from the durable ones. */
-    private final Map<String, Set<RetentionClass>> layers = new HashMap<>();
+    /** Each commit goes through the layers, so they are listed apart from the durable blobs. */
+    private final LayerIndex layers;
     /** When each durable blob was written, held or found. A file's own time would move against a clock that is set. */
     private final NavigableMap<String, Long> writtenMs = new ConcurrentSkipListMap<>();
 
@@ -71,6 +79,7 @@ public final class BlobFolder implements Volume {
     /** The durable blobs that are in place, but whose names may not have been synced. */
     private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
 
+    private final LongSupplier freeBytes;
     private final LongSupplier nanoClock;
     private final DistinctLog log = new DistinctLog();
     private final AtomicLong shelved = new AtomicLong();
@@ -86,11 +95,17 @@ public final class BlobFolder implements Volume {
     private long synced;
 
     public BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
+        this(folder, folder.resolve(UPLOADS).toFile()::getUsableSpace, nanoClock);
+    }
+
+    BlobFolder(Path folder, LongSupplier freeBytes, LongSupplier nanoClock) throws IOException {
+        this.freeBytes = freeBytes;
         this.nanoClock = nanoClock;
         Path uploads = Files.createDirectories(folder.resolve(UPLOADS));
         io.allowCoreThreadTimeOut(true);
         drafts = new TemporaryFiles(uploads, nanoClock);
         copies = Files.createDirectories(folder.resolve(COPIES));
+        layers = new LayerIndex(folder.resolve(REPAIRED), copies);
         sync(copies);
         sync(folder);
         sync(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
@@ -128,7 +143,11 @@ public final class BlobFolder implements Volume {
 
     @Override
     public void write(BlobRequest.Write write) throws IOException {
-        Path whole = drafts.write(write);
+        Path whole = drafts.write(
+                write,
+                write.shelf() instanceof RetentionClass.Checkpoint
+                        ? roomForLayers()
+                        : freeBytes() - BlobStore.HEADROOM_BYTES);
         if (whole != null) {
             try {
                 shelve(whole, new Copy(write.sha256(), write.shelf()));
@@ -141,7 +160,20 @@ public final class BlobFolder implements Volume {
 
     @Override
     public long freeBytes() {
-        return copies.toFile().getUsableSpace();
+        return freeBytes.getAsLong();
+    }
+
+    @Override
+    public long roomForLayers() {
+        long reservedBytes = Math.min(layers.totalBytes() / LAYER_BYTES_PER_RESERVED, MOST_RESERVED_BYTES);
+        return freeBytes() - BlobStore.HEADROOM_BYTES - reservedBytes;
+    }
+
+    @Override
+    public synchronized void markAsLayer(String sha256) throws IOException {
+        if (writtenMs.containsKey(sha256)) {
+            layers.addRepaired(sha256, Files.size(pathOf(new Copy(sha256, new RetentionClass.Durable()))));
+        }
     }
 
     @Override
@@ -209,18 +241,28 @@ public final class BlobFolder implements Volume {
             }
         }
         String last = page.size() < most ? null : page.getLast().sha256();
-        return new BlobAnswer.Stock(durable, doubted, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
+        Set<String> repaired = durable.stream()
+                .map(DurableCopy::sha256)
+                .filter(layers::isRepaired)
+                .collect(Collectors.toSet());
+        return new BlobAnswer.Stock(
+                durable, doubted, repaired, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
     }
 
     @Override
     public void retainCheckpoints(long run, Retention retention) throws IOException {
         // What a whole epoch has not used is not needed.
         drafts.dropSpares();
-        for (Copy copy : allLayers()) {
-            if (copy.shelf instanceof RetentionClass.Checkpoint checkpoint
-                    && checkpoint.run() == run
-                    && !retention.keeps(checkpoint.epoch(), copy.sha256)) {
-                recycle(copy);
+        BiPredicate<RetentionClass, String> unwanted =
+                (shelf, sha256) -> shelf instanceof RetentionClass.Checkpoint(long of, int epoch)
+                        && of == run
+                        && !retention.keeps(epoch, sha256);
+        drafts.drop(unwanted);
+        for (String sha256 : layers.hashes()) {
+            for (RetentionClass shelf : layers.shelvesOf(sha256)) {
+                if (unwanted.test(shelf, sha256)) {
+                    recycle(new Copy(sha256, shelf));
+                }
             }
         }
     }
@@ -309,11 +351,10 @@ public final class BlobFolder implements Volume {
         }
     }
 
-    private synchronized List<Long> checkpointedRuns() {
-        return layers.values().stream()
-                .flatMap(Set::stream)
-                .flatMap(shelf ->
-                        shelf instanceof RetentionClass.Checkpoint(long run, int _) ? Stream.of(run) : Stream.empty())
+    private List<Long> checkpointedRuns() {
+        return layers.hashes().stream()
+                .flatMap(sha256 -> layers.shelvesOf(sha256).stream())
+                .map(RetentionClass.Checkpoint::run)
                 .distinct()
                 .toList();
     }
@@ -334,7 +375,7 @@ public final class BlobFolder implements Volume {
         if (copy.shelf instanceof RetentionClass.Durable) {
             writtenMs.merge(copy.sha256, nowMs(), (oldMs, nowMs) -> Math.max(oldMs + 1, nowMs));
         } else {
-            layers.computeIfAbsent(copy.sha256, _ -> new HashSet<>()).add(copy.shelf);
+            layers.add(copy.sha256, copy.shelf, pathOf(copy).toFile().length());
         }
     }
 
@@ -348,27 +389,21 @@ public final class BlobFolder implements Volume {
         forget(copy);
     }
 
-    private synchronized void forget(Copy copy) {
-        layers.computeIfPresent(copy.sha256, (_, held) -> held.remove(copy.shelf) && held.isEmpty() ? null : held);
+    private synchronized void forget(Copy copy) throws IOException {
         if (copy.shelf instanceof RetentionClass.Durable) {
             writtenMs.remove(copy.sha256);
             readBackMs.remove(copy.sha256);
             unreadable.remove(copy.sha256);
             unsynced.remove(copy.sha256);
         }
+        layers.remove(copy.sha256, copy.shelf);
     }
 
     private synchronized List<Copy> copiesOf(String sha256) {
         return Stream.concat(
                         Stream.of(new RetentionClass.Durable()).filter(_ -> writtenMs.containsKey(sha256)),
-                        layers.getOrDefault(sha256, Set.of()).stream())
+                        layers.shelvesOf(sha256).stream())
                 .map(shelf -> new Copy(sha256, shelf))
-                .toList();
-    }
-
-    private synchronized List<Copy> allLayers() {
-        return layers.keySet().stream()
-                .flatMap(sha256 -> copiesOf(sha256).stream())
                 .toList();
     }
 

@@ -203,10 +203,8 @@ public final class BlobStore implements AutoCloseable {
 
         @Override
         public void retainCheckpoints(Retention retention) {
-            if (retention.openEpoch() > Retention.EVERYTHING.openEpoch()) {
-                restarts.epochOpened(retention.openEpoch());
-                layers.epochOpened();
-            }
+            restarts.epochOpened(retention.openEpoch());
+            layers.epochOpened();
             service.retainCheckpoints(run, retention);
         }
 

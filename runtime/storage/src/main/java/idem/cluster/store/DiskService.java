@@ -113,9 +113,9 @@ final class DiskService implements RequestHandler {
                         ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
                         : replicate(blob);
             case BlobRequest.ReplicateLayer(BlobRef layer) ->
-                layer.size() > LARGEST_LAYER_BYTES || volume.freeBytes() - layer.size() < 2 * BlobStore.HEADROOM_BYTES
+                layer.size() > LARGEST_LAYER_BYTES || volume.roomForLayers() - layer.size() < BlobStore.HEADROOM_BYTES
                         ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
-                        : replicate(layer);
+                        : replicateLayer(layer);
             case BlobRequest.Hold(List<String> hashes, long readWithinMs) ->
                 onDisk(() -> new BlobAnswer.Held(hashes.stream()
                         .filter(sha256 -> hold(sha256, readWithinMs))
@@ -141,6 +141,13 @@ final class DiskService implements RequestHandler {
                 ? written
                 : change(() -> timed(0, () -> names.label(label, new BlobRef(write.sha256(), write.size(), List.of()))))
                         .thenCombine(written, (named, stored) -> named.equals(DONE) ? stored : named);
+    }
+
+    private CompletableFuture<BlobAnswer> replicateLayer(BlobRef layer) {
+        return replicate(layer)
+                .thenCompose(answer -> answer.equals(DONE)
+                        ? change(() -> volume.markAsLayer(layer.sha256()))
+                        : CompletableFuture.completedFuture(answer));
     }
 
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {

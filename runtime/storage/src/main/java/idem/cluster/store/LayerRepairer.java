@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
  * while machines keep going there may be no next commit. It also brings the layers of fallbacks to the servers. Only the repairer's loop may call it.
  *
  * <p>The new copy goes on the durable shelf, where no commit deletes it, and is collected from here once no checkpoint needs it.
- * The ledger does not hear of it: a new leader finds it in a survey.
+ * The ledger does not hear of it: a new leader finds it in a survey, in which the disk says that it is a layer.
  */
 final class LayerRepairer {
     private static final int COPIES_AT_ONCE = 64;
@@ -52,19 +54,19 @@ final class LayerRepairer {
      * Takes the surveys, and what the catalogue said after them.
      *
      * @param ofFallbacks the hashes of the layers that the servers must have
-     * @param durable the hashes of the durable blobs that must be kept
+     * @param mayGo says of a hash whether no durable blob has it, or is about to
      */
     void review(
             List<DiskLister.Survey> surveyed,
             Map<String, BlobRef> layers,
             Set<String> ofFallbacks,
-            Set<String> durable) {
+            Predicate<String> mayGo) {
         fallbackLayers = ofFallbacks;
         afterLoss = layers.values().stream()
                 .filter(layer -> !ofFallbacks.contains(layer.sha256()))
                 .flatMap(layer -> layer.holders().stream())
                 .anyMatch(disk -> !disks.policy().isLive(disk));
-        surveyed.forEach(survey -> review(survey, layers.keySet(), durable));
+        surveyed.forEach(survey -> review(survey, layers.keySet(), mayGo));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
         failures.keySet().retainAll(layers.keySet());
@@ -81,17 +83,22 @@ final class LayerRepairer {
         copyMore();
     }
 
-    private void review(DiskLister.Survey survey, Set<String> layers, Set<String> durable) {
+    private void review(DiskLister.Survey survey, Set<String> layers, Predicate<String> mayGo) {
         int disk = survey.disk().id();
         List<DurableCopy> spent = new ArrayList<>();
-        survey.pages().stream().flatMap(page -> page.durable().stream()).forEach(copy -> {
-            Set<Integer> held = copies.get(copy.sha256());
-            if (layers.contains(copy.sha256())) {
-                add(copies, copy.sha256(), disk);
-            } else if (held != null && held.remove(disk) && !durable.contains(copy.sha256())) {
-                spent.add(copy);
+        for (BlobAnswer.Stock page : survey.pages()) {
+            for (DurableCopy copy : page.durable()) {
+                String sha256 = copy.sha256();
+                if (layers.contains(sha256)) {
+                    add(copies, sha256, disk);
+                    continue;
+                }
+                Optional.ofNullable(copies.get(sha256)).ifPresent(held -> held.remove(disk));
+                if (page.repairedLayers().contains(sha256) && mayGo.test(sha256)) {
+                    spent.add(copy);
+                }
             }
-        });
+        }
         if (!spent.isEmpty()) {
             var _ = disks.ask(survey.disk(), new BlobRequest.Collect(List.of(), spent), Disks.LONG_TIMEOUT);
         }

@@ -63,6 +63,7 @@ final class Put {
         this.candidates = candidates;
         this.onShortage = onShortage;
         this.patienceNs = FIRST_PATIENCE_NS + content.syncAllowanceNs();
+        operation.atEnd(this::stopIfAbandoned);
         reviewRegularly();
     }
 
@@ -77,6 +78,12 @@ final class Put {
             action.run();
         } else {
             var _ = disks.loop().after(BETWEEN_LOOKS, () -> whenAtRest(action));
+        }
+    }
+
+    private void stopIfAbandoned() {
+        if (stored == null && content.shelf() instanceof RetentionClass.Checkpoint) {
+            uploads.values().forEach(Upload::stop);
         }
     }
 
@@ -177,7 +184,7 @@ final class Put {
         return uploads.values().stream().filter(upload -> switch (upload.state()) {
             case SYNCED -> !disks.directory().isRetired(upload.disk().id());
             case SENDING -> !givenUp.contains(upload);
-            case UNANSWERED, UNWRITABLE -> false;
+            case UNANSWERED, UNWRITABLE, STOPPED -> false;
         });
     }
 

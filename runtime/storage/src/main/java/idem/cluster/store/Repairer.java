@@ -164,7 +164,11 @@ public final class Repairer implements AutoCloseable {
                 .toList()
                 .iterator();
         repairMore();
-        layerRepairer.review(surveyed, layers, wanted.fallbackLayers(), blobs.hashes());
+        layerRepairer.review(
+                surveyed,
+                layers,
+                wanted.fallbackLayers(),
+                sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256));
     }
 
     /** A blob is as well off as its group, unless a survey has missed it. */
@@ -235,9 +239,7 @@ public final class Repairer implements AutoCloseable {
                 .toList();
         BlobCatalogue.Disposal disposal = wanted.disposal();
         List<DurableCopy> orphans = stock.durable().stream()
-                .filter(copy -> !disposal.halted()
-                        && !isKept.test(copy.sha256())
-                        && !disposal.spared().contains(copy.sha256()))
+                .filter(copy -> !isKept.test(copy.sha256()) && disposal.allows(copy.sha256()))
                 .filter(copy -> stock.nowMs() - copy.writtenMs() > orphanAge.toMillis()
                         || disposal.givenUp().contains(copy.sha256()))
                 .toList();

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,17 @@ final class TemporaryFiles {
         this.folder = folder;
     }
 
-    /** Writes a piece. After the last one it returns the file, which is synced and is then the caller's. */
+    /**
+     * Writes a piece. After the last one it returns the file, which is synced and is then the caller's.
+     *
+     * @param roomBytes the upload is dropped if the rest of it is larger
+     */
     @Nullable
-    Path write(BlobRequest.Write write) throws IOException {
+    Path write(BlobRequest.Write write, long roomBytes) throws IOException {
         if (Content.checksum(write.piece()) != write.checksum()) {
             throw new IllegalStateException("a piece of blob " + write.sha256() + " was damaged on its way");
         }
-        if (folder.toFile().getUsableSpace() < write.size() - write.offset() + BlobStore.HEADROOM_BYTES) {
+        if (roomBytes < write.size() - write.offset()) {
             Draft begun = byUpload.get(write.upload());
             if (begun != null) {
                 begun.drop();
@@ -52,7 +57,8 @@ final class TemporaryFiles {
             dropSpares();
             throw new IOException("the disk of " + folder + " is full");
         }
-        return byUpload.computeIfAbsent(write.upload(), Draft::new).write(write);
+        return byUpload.computeIfAbsent(write.upload(), upload -> new Draft(upload, write.shelf(), write.sha256()))
+                .write(write);
     }
 
     /** Takes over a file that is no longer needed. */
@@ -77,19 +83,32 @@ final class TemporaryFiles {
         }
     }
 
+    /** Drops the uploads that are {@code unwanted}, by their shelves and hashes. */
+    void drop(BiPredicate<RetentionClass, String> unwanted) throws IOException {
+        for (Draft draft : List.copyOf(byUpload.values())) {
+            if (unwanted.test(draft.shelf, draft.sha256)) {
+                draft.drop();
+            }
+        }
+    }
+
     private Path newName() {
         return folder.resolve(Long.toString(names.incrementAndGet()));
     }
 
     private final class Draft {
         private final long upload;
+        private final RetentionClass shelf;
+        private final String sha256;
         private final Path path;
         private long writtenBytes;
         private long writtenNs = nanoClock.getAsLong();
         private boolean ended;
 
-        Draft(long upload) {
+        Draft(long upload, RetentionClass shelf, String sha256) {
             this.upload = upload;
+            this.shelf = shelf;
+            this.sha256 = sha256;
             Path spare = spares.poll();
             path = spare == null ? newName() : spare;
         }

@@ -10,7 +10,8 @@ final class Upload {
         SENDING,
         SYNCED,
         UNANSWERED,
-        UNWRITABLE
+        UNWRITABLE,
+        STOPPED
     }
 
     /** A disk that keeps answering others is busy and not dead, and is given this many times the patience. */
@@ -27,7 +28,7 @@ final class Upload {
     private long progressNs;
     private String why = "";
 
-    /** Begins at once. It goes on to its end even if nobody waits for it any more. */
+    /** Begins at once. It goes on to its end even if nobody waits for it any more, unless it is stopped. */
     Upload(Disks disks, Disk disk, Content content, Runnable onEnd) {
         this.disks = disks;
         this.disk = disk;
@@ -61,6 +62,11 @@ final class Upload {
                         || (!queued && idleNs() > BUSY_FACTOR * patienceNs));
     }
 
+    /** Leaves what the disk has got so far to be dropped with its epoch. */
+    void stop() {
+        state = State.STOPPED;
+    }
+
     private void sendNext() {
         if (content.shelf() instanceof RetentionClass.Checkpoint && disks.pacesCheckpoints()) {
             queued = true;
@@ -82,6 +88,9 @@ final class Upload {
     }
 
     private void hear(@Nullable BlobAnswer answer) {
+        if (state == State.STOPPED) {
+            return;
+        }
         progressNs = disks.loop().nanoTime();
         if (answer instanceof BlobAnswer.Done && sentBytes < content.bytes().length) {
             sendNext();

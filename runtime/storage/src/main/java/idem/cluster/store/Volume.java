@@ -15,6 +15,12 @@ public interface Volume extends AutoCloseable {
 
     long freeBytes();
 
+    /** Returns how many more bytes checkpoints may take. */
+    long roomForLayers();
+
+    /** Notes that a durable copy was made only for a checkpoint, so that {@link #stock} says so. */
+    void markAsLayer(String sha256) throws IOException;
+
     /** Returns a piece, or null if there is no copy. The reader checks the whole, and calls {@link #verify} if it is wrong. */
     byte @Nullable [] read(String sha256, int size, int offset) throws IOException;
 
