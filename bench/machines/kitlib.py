@@ -33,9 +33,9 @@ def records(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")] if path.exists() else []
 
 
-def usage_between(samples, start, end):
+def usage_between(samples: list[dict[str, Any]], start: float, end: float) -> Counter[str]:
     """Returns what one machine used, as totals by name."""
-    used = Counter()
+    used: Counter[str] = Counter()
     within = [sample for sample in samples if start <= sample["time"] <= end]
     for before, after in zip(within, within[1:]):
         ticks = [new - old for new, old in zip(after["cpu"], before["cpu"])]
