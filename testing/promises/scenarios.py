@@ -2,6 +2,7 @@
 import contextlib, glob, os, random, resource, shutil, signal, socket, subprocess, time, urllib.error, urllib.request
 import lab as labs
 from clients import ENDLESS, UNDETERMINED
+from deleting import Deleting
 from faults import Faults, both_ways
 from keeping import Keeping
 from queueing import Queueing
@@ -11,7 +12,7 @@ SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Keeping, Queueing, Renting):
+class Scenarios(Faults, Deleting, Keeping, Queueing, Renting):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -664,5 +665,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "crashed_aggregator": (5, None, {}), "recovered_apart": (5, None, {}), "interrupted_recovery": (5, None, {}),
              "refusals": (3, None, {}), "quick_restarts": (3, None, {}), "frequent_kills": (7, None, {}),
              "bare_majority": (8, None, {}), "scaled_down": (7, None, {}), "unreachable_results": (3, None, {}),
+             "deleted_runs": (3, None, {}),
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

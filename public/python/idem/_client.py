@@ -116,6 +116,18 @@ class Run:
         """Stops the run, unless it is over, and says where it then stands. The results that it has saved stay."""
         return _status(self._client._call("cancel", self.identity)[-1])
 
+    def delete(self) -> None:
+        """Deletes the run and its results from the cluster, for good. It raises if the run is held, or is not over."""
+        self._client._call("delete", self.identity)
+
+    def hold(self, reason: str) -> None:
+        """Keeps the run from being deleted, on request or by the retention rule."""
+        self._client._call("hold", self.identity, f"--reason={reason}")
+
+    def release(self) -> None:
+        """Lifts a hold."""
+        self._client._call("hold", self.identity, "--release")
+
 
 def as_text(settings: Mapping[str, Setting]) -> dict[str, str]:
     """Spells settings as a program reads them."""

@@ -142,6 +142,17 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(idem.BadInputError, "seed=1 more than once"):
             idem.sweep(self.client, JAR, idem.grid(seed=[1, "1"]), out=self.folder)
 
+    def test_a_run_is_deleted_unless_it_is_held(self) -> None:
+        run = self.client.submit("hello")
+        run.wait()
+        run.hold("audit")
+        with self.assertRaisesRegex(idem.IdemError, "is held"):
+            run.delete()
+        run.release()
+        run.delete()
+        with self.assertRaisesRegex(idem.IdemError, "has been deleted"):
+            run.status()
+
     def test_a_wait_ends_with_its_timeout_an_interrupt_a_crash_or_a_cancel(self) -> None:
         run = self.submit(endless=True)
         with self.assertRaises(idem.NotOverError):

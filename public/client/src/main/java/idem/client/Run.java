@@ -96,6 +96,21 @@ public final class Run {
         return RunStatus.of(client.answer("cancel", List.of(identity)));
     }
 
+    /** Deletes the run and its results from the cluster, for good. It throws if the run is held, or is not over. */
+    public void delete() throws InterruptedException {
+        client.answer("delete", List.of(identity));
+    }
+
+    /** Keeps the run from being deleted, on request or by the retention rule. */
+    public void hold(String reason) throws InterruptedException {
+        client.answer("hold", List.of(identity, "--reason=" + reason));
+    }
+
+    /** Lifts a {@link #hold}. */
+    public void release() throws InterruptedException {
+        client.answer("hold", List.of(identity, "--release"));
+    }
+
     @Override
     public String toString() {
         return "run " + number + " (" + identity + ")";

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 
 /** {@code [--name NAME] [--key KEY] [--priority N]}. */
 final class BookingOptions {
-    /** The control group keeps both for good. */
+    /** The control group keeps these for as long as the run. */
     private static final int MOST_CHARS = 200;
 
     @Option(
@@ -33,7 +33,7 @@ final class BookingOptions {
     }
 
     /** An empty key, as from a variable that was not set, would silently protect nothing. */
-    private static String checked(String option, @Nullable String text) {
+    static String checked(String option, @Nullable String text) {
         if (text != null && (text.isBlank() || text.length() > MOST_CHARS)) {
             throw CommandException.badUsage(option + " takes 1 to " + MOST_CHARS + " characters, and was given "
                     + (text.isBlank() ? "none" : text.length()));

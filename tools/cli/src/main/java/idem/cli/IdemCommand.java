@@ -47,6 +47,9 @@ public final class IdemCommand {
             VerifyCommand.class,
             SignCommand.class,
             CancelCommand.class,
+            DeleteCommand.class,
+            HoldCommand.class,
+            RetentionCommand.class,
             ServeCommand.class,
             SimulateCommand.class,
             GenerateCommand.class);

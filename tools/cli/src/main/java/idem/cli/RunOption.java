@@ -39,6 +39,12 @@ final class RunOption {
                 throw CommandException.runFailed(other.doubt());
             }
         }
+        if (found.isEmpty()
+                && name != null
+                && name.matches("\\d{1,18}")
+                && cluster.deleted().contains(Long.parseLong(name))) {
+            throw deleted();
+        }
         return found.orElseThrow(() -> CommandException.badUsage(
                 name == null
                         ? "this cluster has no runs yet; start one with `idem submit`"
@@ -77,6 +83,12 @@ final class RunOption {
                     + renumbered.get().id()
                     + "; name it by that number, or by its identity");
         }
+        if (theirs.isEmpty()
+                && submitted.all().stream()
+                        .anyMatch(run -> matches(run.number(), run.identity())
+                                && cluster.deleted().contains(run.number()))) {
+            throw deleted();
+        }
         if (!theirs.containsAll(ours)) {
             throw CommandException.badUsage(
                     theirs.isEmpty()
@@ -86,6 +98,10 @@ final class RunOption {
                                     + " from here: " + String.join(", ", ours) + "; the cluster's: "
                                     + theirs.getFirst() + ")");
         }
+    }
+
+    private CommandException deleted() {
+        return CommandException.badUsage("run " + name + " has been deleted from this cluster");
     }
 
     private void requireTheLatestKnown(SubmissionLog submitted, ClusterStatus cluster) {

@@ -42,7 +42,7 @@ final class ServeCommand extends Subcommand {
 
     /** The others start processes, or need a JVM with options of its own. */
     private static final List<String> COMMANDS =
-            List.of("check", "submit", "wait", "runs", "status", "logs", "results", "cancel");
+            List.of("check", "submit", "wait", "runs", "status", "logs", "results", "cancel", "delete", "hold");
 
     @Option(
             names = "--commands",

@@ -74,6 +74,7 @@ final class SubmissionLog {
         Set<String> known = cluster.runs().stream().map(RunStatus::identity).collect(Collectors.toSet());
         return earlier.stream()
                 .filter(run -> !known.contains(run.identity()) && !struckOut.contains(run))
+                .filter(run -> !cluster.deleted().contains(run.number()))
                 .toList();
     }
 

@@ -74,6 +74,34 @@ class ScheduledRunsTest {
     }
 
     @Test
+    void aRunIsDeletedOnRequestOrByTheRuleUnlessItIsHeld() throws InterruptedException {
+        idem(0, "submit", "hello", "--key", "tonight");
+        idem(0, "submit", "hello");
+        idem(0, "hold", 2, "--reason", "the audit of 2026");
+
+        assertThat(idem(2, "delete").err()).contains("RUN");
+        assertThat(idem(1, "delete", 2).err()).contains("run 2 is held (the audit of 2026)");
+        assertThat(idem(0, "delete", 1).out()).startsWith("deleted run 1");
+        assertThat(idem(2, "results", 1).err()).contains("run 1 has been deleted");
+        assertThat(idem(0, "submit", "hello", "--key", "tonight").err()).contains("is run 3").doesNotContain("forgotten");
+
+        assertThat(idem(0, "retention").out()).contains("kept until they are deleted");
+        assertThat(idem(2, "retention", "6m").err()).contains("such as 90d");
+        assertThat(idem(0, "retention", "48h").out()).contains("2d");
+        idem(0, "retention", "1s");
+        while (idem(0, "runs").out().contains("tonight")) {
+            Thread.sleep(100);
+        }
+        assertThat(idem(0, "runs").out()).contains("finished, held");
+        idem(0, "results", "--out", folder.resolve("out"));
+
+        idem(0, "retention", "off");
+        idem(0, "hold", 2, "--release");
+        idem(0, "delete", 2);
+        assertThat(idem(0, "runs").out()).contains("no runs");
+    }
+
+    @Test
     void aKeyTellsApartTwoProgramsThatUseTheSameClasses() throws Exception {
         Path jar = jarOf(Bases.class);
         idem(0, "submit", jar, "--program", Bases.Gross.class.getName(), "--key", "tonight");

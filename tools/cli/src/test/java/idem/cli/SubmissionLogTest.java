@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
@@ -98,7 +99,8 @@ class SubmissionLogTest {
                 "",
                 List.of(),
                 0,
-                0);
+                0,
+                "");
         return new ClusterStatus(
                 ClusterGeneration.FIRST,
                 new Leader(1, Address.loopback(1)),
@@ -109,6 +111,8 @@ class SubmissionLogTest {
                 List.of(run),
                 number,
                 List.of(),
-                List.of());
+                List.of(),
+                NumberRanges.EMPTY,
+                0);
     }
 }

@@ -61,6 +61,12 @@ final class ModelDisk implements RecordLog {
     public void sync() {}
 
     @Override
+    public void replaceAll(List<byte[]> contents) {
+        index.clear();
+        index.addAll(contents);
+    }
+
+    @Override
     public Contents readAll() {
         return new Contents(List.copyOf(index), false, false);
     }

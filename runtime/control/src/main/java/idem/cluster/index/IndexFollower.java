@@ -1,6 +1,7 @@
 package idem.cluster.index;
 
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the ledger's runs into a disk's index, in the background. It asks nothing while the ledger stands still. */
@@ -25,13 +27,16 @@ public final class IndexFollower implements AutoCloseable {
     private final Calls calls;
     private final DistinctLog log = new DistinctLog();
     private final Loop loop;
+    private final Consumer<String> onDeleted;
     private volatile @Nullable News latest;
     private @Nullable News copied;
     private boolean closed;
 
     private record News(Leader leader, long version, long lastRun, int node, int nodes) {}
 
-    public IndexFollower(ResultIndex index, Calls calls, Loop loop) {
+    /** Tells {@code onDeleted}, which may block, the identity of each run that it takes out of the index. */
+    public IndexFollower(ResultIndex index, Calls calls, Loop loop, Consumer<String> onDeleted) {
+        this.onDeleted = onDeleted;
         this.loop = loop;
         this.index = index;
         this.calls = calls;
@@ -86,9 +91,13 @@ public final class IndexFollower implements AutoCloseable {
     /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read. */
     private synchronized boolean addsNothing(Reply reply, News news) {
         try {
-            if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates)) {
+            if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates, Tombstones deleted)) {
+                if (!index.tombstones().include(deleted)) {
+                    index.keepTombstones(deleted);
+                }
                 index.add(updates);
                 index.keepLastRun(news.lastRun());
+                index.compact().forEach(onDeleted);
                 return updates.isEmpty() && !index.isUnreadable();
             }
         } catch (IOException | OutOfMemoryError e) {

@@ -1,12 +1,15 @@
 package idem.cluster.index;
 
 import idem.cluster.consensus.ratis.SealedFile;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * A file that only grows. A torn or damaged record costs only itself, since a reader looks for the next mark.
+ * A file that grows, or is replaced whole. A torn or damaged record costs only itself, since a reader looks for the next mark.
  *
  * <pre>
  * | mark (4) | length of the content (4) | CRC-32C of the content (4) | content |   and so on
@@ -34,12 +37,33 @@ final class RecordFile implements RecordLog {
 
     @Override
     public synchronized void append(byte[] content) throws IOException {
-        ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + content.length)
+        Files.write(path, framed(content), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    @Override
+    public synchronized void replaceAll(List<byte[]> contents) throws IOException {
+        Path draft = path.resolveSibling(path.getFileName() + ".draft");
+        try {
+            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
+                for (byte[] content : contents) {
+                    out.write(framed(content));
+                }
+            }
+            SealedFile.sync(draft);
+            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        sync();
+    }
+
+    private static byte[] framed(byte[] content) {
+        return ByteBuffer.allocate(HEADER_BYTES + content.length)
                 .putInt(MARK)
                 .putInt(content.length)
                 .putInt(checksum(content, 0, content.length))
-                .put(content);
-        Files.write(path, record.array(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                .put(content)
+                .array();
     }
 
     /** Takes no lock, so that nobody who appends waits for it. */

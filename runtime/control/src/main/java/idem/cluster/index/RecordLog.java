@@ -3,7 +3,7 @@ package idem.cluster.index;
 import java.io.IOException;
 import java.util.List;
 
-/** Records that only grow in number: a file on a real node, and a model of it in the simulator. It blocks on the disk. */
+/** Records in the order written: a file on a real node, and a model of it in the simulator. It blocks on the disk. */
 public interface RecordLog {
     /** Does not sync. */
     void append(byte[] content) throws IOException;
@@ -11,6 +11,9 @@ public interface RecordLog {
     void sync() throws IOException;
 
     Contents readAll() throws IOException;
+
+    /** Puts these in the place of all that there are, durably. A crash leaves either the old ones or the new. */
+    void replaceAll(List<byte[]> contents) throws IOException;
 
     /**
      * The records that are sound.

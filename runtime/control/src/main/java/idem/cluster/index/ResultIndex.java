@@ -2,20 +2,22 @@ package idem.cluster.index;
 
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.store.ResultNames;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
-import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,21 +30,22 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index of one disk. A result that is sent to the disk is listed at once, as unconfirmed, and the leader confirms it before
- * any client hears of it. An {@link IndexFollower} adds what the control group has recorded of every run. Nothing is ever taken
- * out. It is thread-safe, and blocks on the disk.
+ * any client hears of it. An {@link IndexFollower} adds what the control group has recorded of every run. Only {@link Tombstones}
+ * take anything out. It is thread-safe, and blocks on the disk.
  */
 public final class ResultIndex implements ResultNames {
-    private static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
+    static final RecordCodec<IndexUpdate> UPDATES = RecordCodec.of(IndexUpdate.class);
     /** The identity in a record that only says how high runs' numbers have got. */
-    private static final String NO_RUN = "";
+    static final String NO_RUN = "";
 
     /** A record that is no update, so that an index that was lost does not seem whole once it has grown again. */
     private static final byte[] GAP = new byte[0];
 
-    private static final DistinctLog ERRORS = new DistinctLog();
+    static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
     private final Predicate<SavedResult> hasCopy;
@@ -59,72 +62,11 @@ public final class ResultIndex implements ResultNames {
     private volatile boolean unreadable;
     private final boolean incomplete;
 
-    private static final class Knowledge {
-        private final Set<String> results = new HashSet<>();
-        private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
-        private final Map<String, SavedResult> disputedByName = new HashMap<>();
-
-        /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
-        private final Set<String> outOfTurn = new HashSet<>();
-
-        private long number;
-        private int resultsAtStop = Integer.MAX_VALUE;
-
-        synchronized void add(RunListing listing, boolean inTurn) {
-            number = Math.max(number, listing.number());
-            for (SavedResult result : listing.confirmed()) {
-                if (results.add(result.name()) && !inTurn) {
-                    outOfTurn.add(result.name());
-                } else if (inTurn) {
-                    outOfTurn.remove(result.name());
-                }
-                unconfirmedByName.remove(result.name());
-                disputedByName.remove(result.name());
-            }
-
-            listing.unconfirmed().stream()
-                    .filter(result -> !results.contains(result.name()))
-                    .forEach(result -> unconfirmedByName.put(result.name(), result));
-            RunListing.Stop stop = listing.stop();
-            if (stop != null && stop.isConfirmed()) {
-                resultsAtStop =
-                        resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
-            }
-        }
-
-        /** Of a name's hashes, one that has a copy here is kept. */
-        synchronized void dispute(List<SavedResult> disputed, Predicate<SavedResult> hasCopy) {
-            for (SavedResult result : disputed) {
-                results.remove(result.name());
-                outOfTurn.remove(result.name());
-                disputedByName.merge(result.name(), result, (one, other) -> hasCopy.test(one) ? one : other);
-            }
-        }
-
-        synchronized List<SavedResult> notYetConfirmed(List<SavedResult> saved) {
-            return saved.stream()
-                    .filter(result -> !results.contains(result.name()))
-                    .toList();
-        }
-
-        synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
-            boolean stopped = results.size() >= resultsAtStop;
-            return new IndexProgress(
-                    number,
-                    results.size(),
-                    Set.copyOf(outOfTurn),
-                    stopped,
-                    stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
-                    namesWithCopies(disputedByName, hasCopy));
-        }
-
-        private static Set<String> namesWithCopies(Map<String, SavedResult> byName, Predicate<SavedResult> hasCopy) {
-            return byName.entrySet().stream()
-                    .filter(result -> hasCopy.test(result.getValue()))
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toSet());
-        }
-    }
+    private volatile Tombstones tombstones = Tombstones.NONE;
+    /** Whether the file may have records that the tombstones have outdated. */
+    private volatile boolean needsCompacting;
+    /** What has been appended since a compaction began to read the file, while one is under way. */
+    private @Nullable List<IndexUpdate> appendedMeanwhile;
 
     public ResultIndex(Path path) {
         this(new RecordFile(path));
@@ -163,22 +105,24 @@ public final class ResultIndex implements ResultNames {
 
     /** Reads an index without changing it, even one that a node has open. A run may be listed in many parts. */
     public static Stream<RunListing> read(Path path) {
-        return read(path, _ -> {});
+        return read(path, _ -> {}, _ -> {});
     }
 
-    /** Does the same, and says so if some of it is damaged or gave an error. */
-    public static Stream<RunListing> read(Path path, Consumer<String> onLoss) {
+    /** Does the same, passes on its tombstones, and says so if some of it is damaged or gave an error. */
+    public static Stream<RunListing> read(Path path, Consumer<Tombstones> onTombstones, Consumer<String> onLoss) {
         Reading reading = Reading.of(new RecordFile(path));
         if (!reading.isWhole()) {
             onLoss.accept(path.toString());
         }
+        onTombstones.accept(reading.tombstones());
         return reading.runs();
     }
 
     @Override
     public void label(ResultLabel label, BlobRef blob) throws IOException {
         List<SavedResult> result = List.of(new SavedResult(label.name(), blob));
-        RunListing listing = new RunListing(label.run(), label.runIdentity(), null, null, List.of(), result);
+        RunListing listing = new RunListing(
+                label.run(), label.runIdentity(), null, null, List.of(), result, Lifecycle.of(label.serial()));
         // A run that waits for space offers its results again and again.
         if (!blob.sha256().equals(labelled.get(label))) {
             keep(List.of(listing));
@@ -187,11 +131,11 @@ public final class ResultIndex implements ResultNames {
     }
 
     @Override
-    public void confirm(long run, String runIdentity, List<SavedResult> results) throws IOException {
+    public void confirm(long run, String runIdentity, RunSerial serial, List<SavedResult> results) throws IOException {
         List<SavedResult> news =
                 knowledge.getOrDefault(runIdentity, new Knowledge()).notYetConfirmed(results);
         if (!news.isEmpty()) {
-            append(aside(new RunListing(run, runIdentity, null, null, news, List.of())));
+            append(aside(new RunListing(run, runIdentity, null, null, news, List.of(), Lifecycle.of(serial))));
         }
         // Another thread may have written the rest, and not yet synced it.
         file.sync();
@@ -229,8 +173,39 @@ public final class ResultIndex implements ResultNames {
         }
     }
 
+    /** Notes durably that some runs have been deleted. Their blobs are still named until the next {@link #compact}. */
+    public void keepTombstones(Tombstones more) throws IOException {
+        if (!tombstones.include(more)) {
+            append(noting(more));
+        }
+        // Another thread may have written them, and not yet synced them.
+        file.sync();
+    }
+
+    Tombstones tombstones() {
+        return tombstones;
+    }
+
+    /**
+     * Writes the file anew without the runs that have been deleted, and returns their identities. Only one thread may call it, and it
+     * holds the others up only while it writes. A file that gave an error is left for later, and one that is damaged stays marked so.
+     */
+    Set<String> compact() throws IOException {
+        if (!needsCompacting) {
+            return Set.of();
+        }
+        List<IndexUpdate> meanwhile = new ArrayList<>();
+        collectAppendedIn(meanwhile);
+        try {
+            Reading reading = Reading.of(file);
+            return reading.unreadable() ? Set.of() : rewrite(reading, meanwhile);
+        } finally {
+            collectAppendedIn(null);
+        }
+    }
+
     boolean isEmpty() {
-        return positions.isEmpty();
+        return positions.isEmpty() && tombstones.equals(Tombstones.NONE);
     }
 
     /** Says how much of each run, by its identity, has come from the leader without a gap. */
@@ -246,7 +221,7 @@ public final class ResultIndex implements ResultNames {
             unreadable = reading.unreadable();
         }
         IndexSummary summary = summary();
-        return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole());
+        return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole(), tombstones);
     }
 
     public IndexSummary summary() {
@@ -268,9 +243,66 @@ public final class ResultIndex implements ResultNames {
         }
     }
 
-    private void append(IndexUpdate update) throws IOException {
-        file.append(UPDATES.encode(update));
-        absorb(update);
+    /** A put may arrive after its run has been cancelled and deleted. */
+    private synchronized void append(IndexUpdate update) throws IOException {
+        if (!tombstones.cover(update.listing())) {
+            file.append(UPDATES.encode(update));
+            absorb(update);
+            if (appendedMeanwhile != null) {
+                appendedMeanwhile.add(update);
+            }
+            needsCompacting = needsCompacting || update.tombstones() != null;
+        }
+    }
+
+    private synchronized void collectAppendedIn(@Nullable List<IndexUpdate> updates) {
+        appendedMeanwhile = updates;
+    }
+
+    /** A record may be both in the reading and among those that came meanwhile, which does no harm. */
+    private synchronized Set<String> rewrite(Reading reading, List<IndexUpdate> meanwhile) throws IOException {
+        learn(noting(reading.tombstones()));
+        List<byte[]> records = new ArrayList<>(List.of(UPDATES.encode(noting(tombstones))));
+        List<RunListing> kept = new ArrayList<>();
+        List<RunListing> gone = new ArrayList<>();
+        for (IndexUpdate update :
+                Stream.concat(reading.updates().stream(), meanwhile.stream()).toList()) {
+            if (tombstones.cover(update.listing())) {
+                gone.add(update.listing());
+            } else if (!update.listing().identity().equals(NO_RUN)
+                    || update.listing().number() > lastRun()) {
+                kept.add(update.listing());
+                records.add(UPDATES.encode(update));
+            }
+        }
+        if (reading.damaged()) {
+            records.add(GAP);
+        }
+        file.replaceAll(records);
+        needsCompacting = false;
+        Set<String> freed = gone.stream()
+                .flatMap(RunListing::blobs)
+                .map(BlobRef::sha256)
+                .collect(Collectors.toCollection(HashSet::new));
+        kept.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).forEach(freed::remove);
+        hashes.removeAll(freed);
+        return gone.stream().map(RunListing::identity).collect(Collectors.toSet());
+    }
+
+    private void forgetDeletedRuns() {
+        knowledge.forEach((identity, run) -> {
+            if (tombstones.cover(identity, run.serial())) {
+                knowledge.remove(identity);
+                positions.remove(identity);
+                needsCompacting = true;
+            }
+        });
+        labelled.keySet().removeIf(label -> tombstones.cover(label.runIdentity(), label.serial()));
+    }
+
+    private IndexUpdate noting(Tombstones deleted) {
+        RunListing highest = numberOnly(Math.max(lastRun(), deleted.numbers().highest()));
+        return new IndexUpdate(highest, IndexUpdate.Position.START, IndexUpdate.Position.START, null, deleted);
     }
 
     /** An update that follows a damaged one does not count towards the position, so the leader sends both again. */
@@ -288,14 +320,21 @@ public final class ResultIndex implements ResultNames {
         });
     }
 
-    private void learn(IndexUpdate update) {
+    private synchronized void learn(IndexUpdate update) {
+        if (update.tombstones() != null) {
+            tombstones = tombstones.plus(update.tombstones());
+            forgetDeletedRuns();
+        }
         RunListing listing = update.listing();
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
             listing.confirmed()
-                    .forEach(result ->
-                            labelled.remove(new ResultLabel(listing.number(), listing.identity(), result.name())));
+                    .forEach(result -> labelled.remove(new ResultLabel(
+                            listing.number(),
+                            listing.identity(),
+                            listing.lifecycle().serial(),
+                            result.name())));
             Knowledge run = knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge());
             if (update.doubt() == IndexUpdate.Doubt.DISPUTED) {
                 run.dispute(listing.unconfirmed(), hasCopy);
@@ -321,45 +360,5 @@ public final class ResultIndex implements ResultNames {
 
     private static IndexUpdate aside(RunListing listing) {
         return new IndexUpdate(listing, IndexUpdate.Position.START, IndexUpdate.Position.START);
-    }
-
-    /** All that can be had from a file. A record that can't be decoded costs only itself, as a damaged one does. */
-    private record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
-        static Reading of(RecordLog file) {
-            try {
-                RecordLog.Contents contents = file.readAll();
-                List<IndexUpdate> updates =
-                        contents.records().stream().flatMap(Reading::decode).toList();
-                if (contents.unreadable()) {
-                    ERRORS.report(file + " can't all be read; check this node's disk");
-                }
-                return new Reading(
-                        updates,
-                        contents.damaged()
-                                || updates.size() < contents.records().size(),
-                        contents.unreadable());
-            } catch (IOException e) {
-                ERRORS.report(file + " can't be read; check this node's disk: " + e);
-                return new Reading(List.of(), false, true);
-            }
-        }
-
-        Stream<RunListing> runs() {
-            return updates.stream()
-                    .map(IndexUpdate::listing)
-                    .filter(listing -> !listing.identity().equals(NO_RUN));
-        }
-
-        boolean isWhole() {
-            return !damaged && !unreadable;
-        }
-
-        private static Stream<IndexUpdate> decode(byte[] record) {
-            try {
-                return Stream.of(UPDATES.decode(record));
-            } catch (MalformedException e) {
-                return Stream.empty();
-            }
-        }
     }
 }

@@ -385,8 +385,9 @@ final class Coordinators {
         if (confirmation == null || !(command instanceof RunCommand.Save save)) {
             return advance(run, command);
         }
-        Optional<RunCommand.Save> agreed = confirmation.agreedPart(
-                save, term.ledger().run(run).orElseThrow().state().results());
+        Optional<RunCommand.Save> agreed = term.ledger()
+                .run(run)
+                .flatMap(record -> confirmation.agreedPart(save, record.state().results()));
         return agreed.isPresent() ? advance(run, agreed.get()) : CompletableFuture.completedFuture(null);
     }
 

@@ -52,6 +52,7 @@ public final class Leadership implements BlobCatalogue {
     private final Coordinators coordinators;
     private final RunQueue queue;
     private final RunHandler runs;
+    private final DeletionHandler deletions;
     private final DrainAudit audit;
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
@@ -75,9 +76,13 @@ public final class Leadership implements BlobCatalogue {
             Loop coordinating) {
         LOG.info("{} leads in term {}", self.address(), self.term());
 
-        this.term =
-                new Term(self, voter, new ReadBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)), loop);
-        var _ = term.commit(new Entry.TermBegun(loop.random().nextLong() | 1)).whenComplete((_, failure) -> {
+        this.term = new Term(
+                self,
+                loop.random().nextLong() | 1,
+                voter,
+                new ReadBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)),
+                loop);
+        var _ = term.commit(new Entry.TermBegun(term.draw())).whenComplete((_, failure) -> {
             if (failure != null && !isOver()) {
                 var _ = voter.handOver(null);
             }
@@ -95,6 +100,7 @@ public final class Leadership implements BlobCatalogue {
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
         this.runs = new RunHandler(term, clock, seats, queue, coordinators, replicationCheck, confirmations, ports);
+        this.deletions = new DeletionHandler(term, seats, calls);
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
@@ -123,6 +129,7 @@ public final class Leadership implements BlobCatalogue {
         confirmations.tick(ledger);
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
+            deletions.tick(ledger, clock.millis());
         }
         runs.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
@@ -148,6 +155,10 @@ public final class Leadership implements BlobCatalogue {
             case Request.Watch watch -> runs.watch(watch);
             case Request.Trace trace -> runs.trace(trace.run());
             case Request.Cancel cancel -> runs.cancel(cancel.run());
+            case Request.Delete delete -> deletions.delete(delete.identity());
+            case Request.Hold hold -> deletions.hold(hold);
+            case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs()));
+            case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());
             case Request.Leave leave -> nodes.leave(leave.who());
@@ -313,6 +324,8 @@ public final class Leadership implements BlobCatalogue {
                         .toList(),
                 lacking.keySet().stream()
                         .filter(run -> ledger.runWithIdentity(run).isPresent())
-                        .toList()));
+                        .toList(),
+                ledger.deletions().tombstones().numbers(),
+                ledger.deletions().rule().keepMs()));
     }
 }

@@ -8,6 +8,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.NodeReport;
@@ -88,6 +89,9 @@ final class RecoveryHandler {
                     case Request.Submit _,
                             Request.Watch _,
                             Request.Cancel _,
+                            Request.Delete _,
+                            Request.Hold _,
+                            Request.Retain _,
                             Request.Status _,
                             Request.Locate _,
                             Request.Unreachable _,
@@ -101,9 +105,14 @@ final class RecoveryHandler {
     /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */
     CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
+        Tombstones deleted = ledger.deletions().tombstones();
+        if (!deleted.include(request.tombstones())) {
+            return term.commitLarge(new Entry.AddTombstones(request.tombstones()))
+                    .thenCompose(_ -> updateIndex(request));
+        }
         return term.loop().offload(() -> {
             reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
-            return new Reply.IndexUpdates(feed.between(request.held(), ledger));
+            return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted);
         });
     }
 
@@ -158,7 +167,9 @@ final class RecoveryHandler {
                 .thenApply(ledger -> ledger.runWithIdentity(request.identity())
                         .<Reply>map(
                                 run -> new Reply.Listed(run.listing().slice(request.first(), IndexUpdate.MOST_RESULTS)))
-                        .orElseGet(() -> new Reply.NotYet("it has no such run")));
+                        .orElseGet(() -> ledger.deletions().tombstones().cover(request.identity(), request.serial())
+                                ? new Reply.Refused("it has been deleted")
+                                : new Reply.NotYet("it has no such run")));
     }
 
     CompletableFuture<Reply> end() {
@@ -176,6 +187,9 @@ final class RecoveryHandler {
                 .flatMap(node ->
                         Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
                 .flatMap(report -> report.known().entrySet().stream())
+                .filter(known -> !ledger.deletions()
+                        .tombstones()
+                        .cover(known.getKey(), known.getValue().serial()))
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> exceeds.test(known.getValue(), run))
                         .orElse(true))

@@ -17,6 +17,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.List;
@@ -228,9 +229,13 @@ final class Registrar {
         var stamp = new View.Stamp(
                 ledger.roster().history(), term.leader(), term.loop().nanoTime(), ledger.version());
         Map<Long, String> identities = new TreeMap<>();
+        Map<Long, RunSerial> serials = new TreeMap<>();
         ledger.running().stream()
                 .filter(run -> tags.containsKey(run.id()) || run.ticket().attempt() > 0)
-                .forEach(run -> identities.put(run.id(), run.identity()));
+                .forEach(run -> {
+                    identities.put(run.id(), run.identity());
+                    serials.put(run.id(), run.serial());
+                });
         var view = new View(
                 stamp,
                 0,
@@ -239,6 +244,7 @@ final class Registrar {
                 seats.addresses(),
                 plans,
                 identities,
+                serials,
                 tags,
                 ledger.lastRun(),
                 term.voter().applied(),

@@ -98,10 +98,14 @@ final class RunHandler {
 
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
         return replicationCheck
-                .name(blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
-                .thenApply(ledger -> replyTo(
-                        submit,
-                        ledger.runFor(submit.identity(), submit.origin()).orElseThrow()))
+                .name(
+                        blobs,
+                        () -> term.commit(
+                                new Entry.Submit(submit.identity(), submit.origin(), submit.state(), term.draw())))
+                .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
+                        .map(run -> replyTo(submit, run))
+                        .orElseGet(() -> new Reply.Refused(
+                                "run " + submit.identity() + " was accepted, and has since been deleted")))
                 .exceptionallyCompose(RunHandler::explain);
     }
 
@@ -181,7 +185,8 @@ final class RunHandler {
                         .mapToObj(state::ownerOf)
                         .toList(),
                 queue.placeOf(run, ledger),
-                run.ticket().attempt());
+                run.ticket().attempt(),
+                run.lifecycle().hold());
     }
 
     void close() {

@@ -4,6 +4,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.store.Holders;
 import idem.cluster.store.ReplicationPolicy;
 import idem.engine.run.SavedResult;
@@ -40,6 +41,8 @@ final class SaveConfirmer {
 
     private final Set<Round> rounds = new LinkedHashSet<>();
 
+    private Tombstones deleted = Tombstones.NONE;
+
     private record Waiter(int results, CompletableFuture<Void> confirmed) {}
 
     private static final class Tally {
@@ -57,6 +60,11 @@ final class SaveConfirmer {
     void tick(Ledger ledger) {
         ledger.running().forEach(run -> growing.add(run.id()));
         List.copyOf(rounds).forEach(Round::judge);
+        if (!deleted.equals(ledger.deletions().tombstones())) {
+            deleted = ledger.deletions().tombstones();
+            byRun.keySet().removeIf(id -> ledger.run(id).isEmpty());
+            growing.removeIf(id -> ledger.run(id).isEmpty());
+        }
     }
 
     /** Completes on the control thread, once a client may be told of all the results in this record. */
@@ -77,13 +85,13 @@ final class SaveConfirmer {
     }
 
     private void advance(long id, Tally tally) {
+        Ledger ledger = term.ledger();
+        RunRecord run = ledger.run(id).orElse(null);
         List<Waiter> served = tally.waiters.stream()
-                .filter(waiter -> waiter.results <= tally.confirmed)
+                .filter(waiter -> run == null || waiter.results <= tally.confirmed)
                 .toList();
         tally.waiters.removeAll(served);
-        if (!tally.waiters.isEmpty() && !tally.sending) {
-            Ledger ledger = term.ledger();
-            RunRecord run = ledger.run(id).orElseThrow();
+        if (run != null && !tally.waiters.isEmpty() && !tally.sending) {
             int wanted = Math.max(run.state().results().size(), tally.waiters.getLast().results);
             int end = Math.min(wanted, tally.confirmed + IndexUpdate.MOST_RESULTS);
             tally.sending = true;
@@ -128,7 +136,7 @@ final class SaveConfirmer {
 
         private void tell(NodeRecord node, RunRecord run, List<SavedResult> results) {
             awaited.add(node.disk());
-            var _ = holders.confirm(node.asDisk(), run.id(), run.identity(), results)
+            var _ = holders.confirm(node.asDisk(), run.id(), run.identity(), run.serial(), results)
                     .thenAcceptAsync(
                             done -> {
                                 awaited.remove(node.disk());

@@ -13,9 +13,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One leadership's hold on the ledger.
  *
+ * @param draw see {@link idem.cluster.ledger.LeaderHistory}
  * @param loop the node's control thread
  */
-record Term(Leader leader, Replica voter, ReadBatcher reads, Loop loop) {
+record Term(Leader leader, long draw, Replica voter, ReadBatcher reads, Loop loop) {
     Ledger ledger() {
         return voter.ledger();
     }

@@ -45,7 +45,12 @@ public sealed interface Entry {
     record Submit(
             @Tag(1) String identity,
             @Tag(2) Origin origin,
-            @Tag(3) RunState state) implements Entry {}
+            @Tag(3) RunState state,
+            @Tag(30) long leadersDraw) implements Entry {
+        public Submit(String identity, Origin origin, RunState state) {
+            this(identity, origin, state, 0);
+        }
+    }
 
     @Tag(2)
     record Advance(@Tag(1) long run, @Tag(2) RunCommand command) implements Entry {}
@@ -143,4 +148,27 @@ public sealed interface Entry {
     /** Lets runs out of the queue, or sends them back to it. */
     @Tag(40)
     record Reissue(@Tag(1) List<QueueTicket.Change> changes) implements Entry {}
+
+    /** Deletes a run with its twin, unless {@link Deletions#objectionTo} objects. */
+    @Tag(30)
+    record Delete(@Tag(1) String identity) implements Entry {}
+
+    /** Repeats deletions that a disk knows of, and that the ledger has forgotten. */
+    @Tag(31)
+    record AddTombstones(@Tag(1) Tombstones tombstones) implements Entry {}
+
+    /** Sets {@link Lifecycle#hold}, unless that has a later change. */
+    @Tag(32)
+    record Hold(
+            @Tag(1) String identity,
+            @Tag(2) String reason,
+            @Tag(3) long atMs) implements Entry {}
+
+    /** Sets {@link RetentionRule#keepMs}. */
+    @Tag(33)
+    record Retain(@Tag(1) long keepMs) implements Entry {}
+
+    /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up. */
+    @Tag(34)
+    record Age(@Tag(1) long fromMs, @Tag(2) long toMs) implements Entry {}
 }

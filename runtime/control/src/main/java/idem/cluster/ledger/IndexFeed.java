@@ -73,12 +73,13 @@ public final class IndexFeed {
             return new IndexUpdate(continues ? withoutOrigin(part) : part, from, positionAt(from.results() + count));
         }
 
-        /** Indexes have stored digests that begin from a seed, which each result multiplies twice by the factor. */
+        /** Indexes have stored digests that begin from a seed, which each result multiplies twice by the factor. A hold changes the seed, and so is sent. */
         private Position positionAt(int count) {
             int seed = Objects.hash(
-                    whole.number(),
-                    whole.origin() == null,
-                    Math.min(count, whole.confirmed().size()));
+                            whole.number(),
+                            whole.origin() == null,
+                            Math.min(count, whole.confirmed().size()))
+                    + Long.hashCode(whole.lifecycle().holdChangedAtMs());
             int growth = BigInteger.valueOf(FACTOR)
                     .modPow(BigInteger.valueOf(2L * count), INTS)
                     .intValue();
@@ -86,7 +87,14 @@ public final class IndexFeed {
         }
 
         private static RunListing withoutOrigin(RunListing run) {
-            return new RunListing(run.number(), run.identity(), null, run.stop(), run.confirmed(), run.unconfirmed());
+            return new RunListing(
+                    run.number(),
+                    run.identity(),
+                    null,
+                    run.stop(),
+                    run.confirmed(),
+                    run.unconfirmed(),
+                    run.lifecycle());
         }
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.transport.RunSerial;
 import idem.engine.run.Phase;
 import idem.engine.run.ResultList;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.Set;
  */
 public record IndexProgress(
         long number,
+        RunSerial serial,
         int results,
         Set<String> outOfTurn,
         boolean stopped,

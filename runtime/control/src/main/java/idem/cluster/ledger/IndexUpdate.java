@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from how much of the run the index must hold already, for this to bring it up to {@code to}
  * @param doubt set only in the records that a disk writes for itself, about the listing's unconfirmed results
+ * @param tombstones likewise
  */
 public record IndexUpdate(
         @Tag(1) RunListing listing,
         @Tag(2) Position from,
         @Tag(3) Position to,
-        @Tag(4) @Nullable Doubt doubt) {
+        @Tag(4) @Nullable Doubt doubt,
+        @Tag(30) @Nullable Tombstones tombstones) {
     /** Keeps any message that lists results small enough to hold up nothing else on its way. */
     public static final int MOST_RESULTS = 1000;
 
@@ -35,11 +37,11 @@ public record IndexUpdate(
     }
 
     public IndexUpdate(RunListing listing, Position from, Position to) {
-        this(listing, from, to, null);
+        this(listing, from, to, null, null);
     }
 
     /** Makes a record that casts doubt on some results, and moves no position. */
     public static IndexUpdate doubting(RunListing listing, Doubt doubt) {
-        return new IndexUpdate(listing, Position.START, Position.START, doubt);
+        return new IndexUpdate(listing, Position.START, Position.START, doubt, null);
     }
 }

@@ -8,11 +8,13 @@ import idem.engine.run.RunState;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,14 +41,19 @@ public record Ledger(
         @Tag(4) Roster roster,
         @Tag(5) List<RunRecord> runs,
         @Tag(6) Map<String, List<Integer>> moved,
-        @Tag(7) PartialEntries pieces) {
-    public static final Ledger EMPTY =
-            new Ledger(0, ClusterGeneration.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), PartialEntries.NONE);
+        @Tag(7) PartialEntries pieces,
+        @Tag(30) Deletions deletions) {
+    public static final Ledger EMPTY = new Ledger(
+            0, ClusterGeneration.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), PartialEntries.NONE, Deletions.NONE);
 
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
     static final int TRACES_KEPT = 16;
 
     private static final int INPUTS_KEPT = 2;
+
+    public Ledger {
+        deletions = Objects.requireNonNullElse(deletions, Deletions.NONE);
+    }
 
     public Ledger apply(Entry entry) {
         long next = version + 1;
@@ -66,17 +73,32 @@ public record Ledger(
             case Entry.Unanswered silent -> with(roster.missing(silent.nodes()));
             case Entry.Submit submit -> submit(submit);
             case Entry.Advance advance -> advance(advance);
-            case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move), pieces);
+            case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move), pieces, deletions);
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
-                new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces);
+                new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
             case Entry.Restore restore -> restore(restore.run(), restore.queued());
             case Entry.EndRecovery end ->
                 new Ledger(
-                        next, end.era(), lastRun, end.unmarked() ? roster : roster.recover(next), runs, moved, pieces);
+                        next,
+                        end.era(),
+                        lastRun,
+                        end.unmarked() ? roster : roster.recover(next),
+                        runs,
+                        moved,
+                        pieces,
+                        deletions);
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
             case Entry.Reissue reissue -> reissue(reissue.changes());
+            case Entry.Delete delete -> with(roster).deleting(runWithIdentity(delete.identity()).stream());
+            case Entry.AddTombstones added -> with(roster).without(added.tombstones());
+            case Entry.Hold hold ->
+                runWithIdentity(hold.identity())
+                        .map(run -> with(run.after(hold)))
+                        .orElseGet(() -> with(roster));
+            case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs()));
+            case Entry.Age age -> age(age);
         };
     }
 
@@ -152,7 +174,55 @@ public record Ledger(
     }
 
     private Ledger with(Roster nextRoster) {
-        return new Ledger(version + 1, era, lastRun, nextRoster, runs, moved, pieces);
+        return new Ledger(version + 1, era, lastRun, nextRoster, runs, moved, pieces, deletions);
+    }
+
+    private Ledger under(RetentionRule rule) {
+        return new Ledger(version + 1, era, lastRun, roster, runs, moved, pieces, deletions.under(rule));
+    }
+
+    private Ledger age(Entry.Age age) {
+        if (!deletions.rule().isOn() || deletions.rule().clockMs() != age.fromMs()) {
+            return with(roster);
+        }
+        RetentionRule later = deletions.rule().at(age.toMs(), runs);
+        return under(later).deleting(runs.stream().filter(later::hasExpired));
+    }
+
+    private Ledger deleting(Stream<RunRecord> chosen) {
+        List<RunRecord> gone = Deletions.deletable(chosen, this);
+        return gone.isEmpty() ? this : without(Tombstones.of(gone));
+    }
+
+    private Ledger without(Tombstones tombstones) {
+        Predicate<RunRecord> goes = run -> tombstones.cover(run.identity(), run.serial());
+        List<RunRecord> gone = runs.stream().filter(goes).toList();
+        List<RunRecord> kept = runs.stream().filter(goes.negate()).toList();
+        return new Ledger(
+                version,
+                era,
+                Math.max(lastRun, tombstones.numbers().highest()),
+                roster,
+                kept,
+                movesAfterDeleting(gone, kept),
+                pieces,
+                deletions.adding(tombstones, gone));
+    }
+
+    /** Repair counts the holders that any run names, so a blob that is shared may by now have only those of a run that goes. */
+    private Map<String, List<Integer>> movesAfterDeleting(List<RunRecord> gone, List<RunRecord> kept) {
+        Map<String, BlobRef> freed = new HashMap<>();
+        gone.stream()
+                .flatMap(RunRecord::blobs)
+                .forEach(blob -> freed.merge(blob.sha256(), locate(blob), (one, other) -> one.alsoOn(other.holders())));
+        Map<String, List<Integer>> inherited = new HashMap<>();
+        kept.stream().flatMap(RunRecord::blobs).forEach(blob -> {
+            BlobRef shared = freed.get(blob.sha256());
+            if (shared != null && !blob.holders().containsAll(shared.holders())) {
+                inherited.put(blob.sha256(), shared.holders());
+            }
+        });
+        return sharedMoves().minusAll(freed.keySet()).plusAll(inherited);
     }
 
     private Ledger add(Entry.Piece piece) {
@@ -163,7 +233,7 @@ public record Ledger(
     }
 
     private Ledger holding(PartialEntries nextPieces) {
-        return new Ledger(version, era, lastRun, roster, runs, moved, nextPieces);
+        return new Ledger(version, era, lastRun, roster, runs, moved, nextPieces, deletions);
     }
 
     /** Adds a run, or replaces the one with its number. */
@@ -179,7 +249,8 @@ public record Ledger(
         } else {
             next.set(place, run);
         }
-        return new Ledger(version, era, Math.max(lastRun, run.id()), roster, next, moved, pieces).alignedWith(run.id());
+        return new Ledger(version, era, Math.max(lastRun, run.id()), roster, next, moved, pieces, deletions)
+                .alignedWith(run.id());
     }
 
     private Ledger alignedWith(long changedRun) {
@@ -190,8 +261,8 @@ public record Ledger(
     }
 
     private Ledger reissue(List<QueueTicket.Change> changes) {
-        var next =
-                new Ledger(version + 1, era, lastRun, roster, QueueTransitions.reissue(runs, changes), moved, pieces);
+        var next = new Ledger(
+                version + 1, era, lastRun, roster, QueueTransitions.reissue(runs, changes), moved, pieces, deletions);
         for (QueueTicket.Change change : changes) {
             next = next.alignedWith(change.run());
         }
@@ -214,20 +285,24 @@ public record Ledger(
 
     private Ledger submit(Entry.Submit submit) {
         return runFor(submit.identity(), submit.origin()).isPresent()
+                        || deletions.recent().contains(submit.identity())
                 ? with(roster)
                 : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */
     private Ledger restore(RunListing found, @Nullable RunState queued) {
+        if (deletions.tombstones().cover(found)) {
+            return with(roster);
+        }
         long number =
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         return with(runWithIdentity(found.identity())
-                .map(known -> known.completedBy(found))
+                .map(known -> known.with(found.lifecycle()).completedBy(found))
                 .orElseGet(() -> queued == null || found.origin() == null
                         ? RunRecord.restored(number, found)
-                        : RunRecord.submitted(
-                                number, new Entry.Submit(found.identity(), found.origin(), queued), false)));
+                        : RunRecord.submitted(number, new Entry.Submit(found.identity(), found.origin(), queued), false)
+                                .with(found.lifecycle())));
     }
 
     private Ledger advance(Entry.Advance advance) {
@@ -266,7 +341,7 @@ public record Ledger(
         List<RunRecord> next = runs.stream()
                 .map(run -> chosen.test(run) ? run.with(run.state().withInput(List.of())) : run)
                 .toList();
-        return new Ledger(version, era, lastRun, roster, next, moved, pieces);
+        return new Ledger(version, era, lastRun, roster, next, moved, pieces, deletions);
     }
 
     private Ledger withoutOldTraces(long justStopped) {
@@ -281,7 +356,7 @@ public record Ledger(
                 next.set(place, run.with(run.state().withTrace(RunTrace.EMPTY)));
             }
         }
-        return new Ledger(version, era, lastRun, roster, next, moved, pieces);
+        return new Ledger(version, era, lastRun, roster, next, moved, pieces, deletions);
     }
 
     /**
@@ -294,7 +369,7 @@ public record Ledger(
         }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
-        return new Ledger(version, era, lastRun, roster, runs, wanted, pieces);
+        return new Ledger(version, era, lastRun, roster, runs, wanted, pieces, deletions);
     }
 
     private long countMovedBesideResults() {
@@ -328,6 +403,6 @@ public record Ledger(
             List<Integer> holders = moved.get(sha256);
             nextMoved = holders == null ? nextMoved : nextMoved.plus(sha256, without.apply(holders));
         }
-        return new Ledger(version + 1, era, lastRun, roster, nextRuns, nextMoved, pieces);
+        return new Ledger(version + 1, era, lastRun, roster, nextRuns, nextMoved, pieces, deletions);
     }
 }

@@ -31,8 +31,24 @@ public record RunListing(
         @Tag(3) @Nullable Origin origin,
         @Tag(4) @Nullable Stop stop,
         @Tag(5) List<SavedResult> confirmed,
-        @Tag(6) List<SavedResult> unconfirmed) {
+        @Tag(6) List<SavedResult> unconfirmed,
+        @Tag(30) Lifecycle lifecycle) {
     public static final long NO_NUMBER = 0;
+
+    public RunListing {
+        lifecycle = Objects.requireNonNullElse(lifecycle, Lifecycle.NONE);
+    }
+
+    /** Makes a listing as builds did before runs could be deleted. */
+    public RunListing(
+            long number,
+            String identity,
+            @Nullable Origin origin,
+            @Nullable Stop stop,
+            List<SavedResult> confirmed,
+            List<SavedResult> unconfirmed) {
+        this(number, identity, origin, stop, confirmed, unconfirmed, Lifecycle.NONE);
+    }
 
     /**
      * How a run stopped, and how many {@code results} it had saved by then.
@@ -95,7 +111,8 @@ public record RunListing(
                 confirmed,
                 distinct(parts.stream()
                         .flatMap(part -> part.unconfirmed.stream())
-                        .filter(result -> !whole && !settled.contains(result.name()))));
+                        .filter(result -> !whole && !settled.contains(result.name()))),
+                parts.stream().map(RunListing::lifecycle).reduce(Lifecycle.NONE, Lifecycle::merge));
     }
 
     /** Returns how the run stopped, but only if every result that it had saved is listed. */
@@ -120,16 +137,16 @@ public record RunListing(
     }
 
     public RunListing withResults(List<SavedResult> nextConfirmed, List<SavedResult> nextUnconfirmed) {
-        return new RunListing(number, identity, origin, stop, nextConfirmed, nextUnconfirmed);
+        return new RunListing(number, identity, origin, stop, nextConfirmed, nextUnconfirmed, lifecycle);
     }
 
     public RunListing withoutStop() {
-        return new RunListing(number, identity, origin, null, confirmed, unconfirmed);
+        return new RunListing(number, identity, origin, null, confirmed, unconfirmed, lifecycle);
     }
 
     /** Returns a part that lists these results, and says nothing of how the run began or ended. */
     public RunListing only(List<SavedResult> sure, List<SavedResult> doubtful) {
-        return new RunListing(number, identity, null, null, sure, doubtful);
+        return new RunListing(number, identity, null, null, sure, doubtful, lifecycle);
     }
 
     public RunListing withBlobs(UnaryOperator<BlobRef> change) {
@@ -142,7 +159,8 @@ public record RunListing(
                         ? stop
                         : new Stop(stop.phase, change.apply(stop.outcome), stop.why, stop.results, stop.isConfirmed),
                 confirmed.stream().map(result).toList(),
-                unconfirmed.stream().map(result).toList());
+                unconfirmed.stream().map(result).toList(),
+                lifecycle);
     }
 
     /** Keeps {@code count} of the {@link #results} at most, starting at {@code first}. */

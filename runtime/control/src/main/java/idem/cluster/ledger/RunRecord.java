@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.RunTag;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -37,18 +38,30 @@ public record RunRecord(
         @Tag(6) Set<String> unconfirmed,
         @Tag(12) boolean recomputing,
         @Tag(20) QueueTicket ticket,
-        @Tag(60) List<SavedResult> claims) {
+        @Tag(60) List<SavedResult> claims,
+        @Tag(30) Lifecycle lifecycle) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
     public RunRecord {
         ticket = Objects.requireNonNullElse(ticket, QueueTicket.ALONE);
+        lifecycle = Objects.requireNonNullElse(lifecycle, Lifecycle.NONE);
     }
 
     static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
         QueueTicket ticket = alone ? QueueTicket.ALONE : QueueTicket.QUEUED;
+        RunSerial serial = submit.leadersDraw() == 0 ? RunSerial.NONE : new RunSerial(submit.leadersDraw(), id);
         return new RunRecord(
-                id, submit.identity(), submit.origin(), submit.state(), false, Set.of(), false, ticket, List.of());
+                id,
+                submit.identity(),
+                submit.origin(),
+                submit.state(),
+                false,
+                Set.of(),
+                false,
+                ticket,
+                List.of(),
+                Lifecycle.of(serial));
     }
 
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
@@ -67,7 +80,8 @@ public record RunRecord(
                 listing.unconfirmed().stream().map(SavedResult::name).collect(Collectors.toSet()),
                 false,
                 QueueTicket.ALONE,
-                List.of());
+                List.of(),
+                listing.lifecycle());
     }
 
     /** Says whether it has yet to stop. It may be queued. */
@@ -82,6 +96,10 @@ public record RunRecord(
     /** Says whether it is to have hosts and a coordinator. */
     public boolean isAdmitted() {
         return isRunning() && !ticket.queued();
+    }
+
+    public RunSerial serial() {
+        return lifecycle.serial();
     }
 
     public boolean isTwin() {
@@ -109,7 +127,8 @@ public record RunRecord(
                 origin.equals(Origin.UNKNOWN) ? null : origin,
                 isRunning() || cutShort ? null : stop,
                 doubtful.getOrDefault(false, List.of()),
-                doubtful.getOrDefault(true, List.of()));
+                doubtful.getOrDefault(true, List.of()),
+                lifecycle);
     }
 
     /** Lists the durable blobs that it names. */
@@ -131,7 +150,8 @@ public record RunRecord(
                 unconfirmed,
                 recomputing,
                 ticket,
-                claims);
+                claims,
+                lifecycle);
     }
 
     RunRecord after(RunCommand command) {
@@ -151,17 +171,37 @@ public record RunRecord(
                 unconfirmed,
                 recomputing,
                 ticket,
-                goesOn ? next.results() : List.of());
+                goesOn ? next.results() : List.of(),
+                lifecycle);
+    }
+
+    RunRecord after(Entry.Hold hold) {
+        return with(new Lifecycle(serial(), hold.reason(), hold.atMs()));
+    }
+
+    /** Keeps whichever hold or release is the later. */
+    RunRecord with(Lifecycle other) {
+        return new RunRecord(
+                id,
+                identity,
+                origin,
+                state,
+                cutShort,
+                unconfirmed,
+                recomputing,
+                ticket,
+                claims,
+                lifecycle.merge(other));
     }
 
     RunRecord with(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket, claims);
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket, claims, lifecycle);
     }
 
     /** An attempt that ends leaves its checkpoints to the next. */
     RunRecord with(QueueTicket next) {
         RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
-        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next, claims);
+        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next, claims, lifecycle);
     }
 
     /**
@@ -182,7 +222,8 @@ public record RunRecord(
                 return with(completed);
             }
             if (stop.phase() == Phase.FINISHED && (isGone(stop.outcome()) || lacksBytes(completed))) {
-                return new RunRecord(id, identity, origin, completed, cutShort, unconfirmed, true, ticket, claims);
+                return new RunRecord(
+                        id, identity, origin, completed, cutShort, unconfirmed, true, ticket, claims, lifecycle);
             }
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));

@@ -70,6 +70,14 @@ final class LogFolder {
         }
     }
 
+    synchronized void delete(String run) {
+        try {
+            Files.deleteIfExists(fileOf(run));
+        } catch (IOException e) {
+            LOG.warn("can't delete this node's part of the log of run {}: {}", run, e.toString());
+        }
+    }
+
     private void deleteOldest() throws IOException {
         List<File> latestFirst;
         try (Stream<Path> files = Files.list(folder)) {

@@ -90,6 +90,12 @@ public final class NodeLogs {
         return logOf(asked.identity()).loaded().since(asked.cursor(), asked::wants);
     }
 
+    /** Drops a run's log. It blocks on the disk. */
+    public void delete(String identity) {
+        open.remove(identity);
+        folder.delete(identity);
+    }
+
     private RunLog logOf(String identity) {
         return open.computeIfAbsent(identity, RunLog::new);
     }

@@ -1,6 +1,7 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.Phase;
@@ -16,6 +17,8 @@ import java.util.Optional;
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
+ * @param deleted the numbers of the runs that have been
+ * @param keepMs see {@link idem.cluster.ledger.RetentionRule#keepMs}
  */
 public record ClusterStatus(
         ClusterGeneration era,
@@ -27,7 +30,9 @@ public record ClusterStatus(
         List<RunStatus> runs,
         long lastRun,
         List<Forgotten> forgottenRuns,
-        List<String> behind) {
+        List<String> behind,
+        NumberRanges deleted,
+        long keepMs) {
     /** A run as a disk knows it. Another may have been given its number since. */
     public record Forgotten(long number, String identity) {
         /** Says why a name that fits this run can't be taken to mean one of the cluster's. */

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.List;
@@ -18,12 +19,13 @@ import java.util.Set;
 public record DiskContents(
         List<RunListing> runs,
         QueuedRuns queued,
+        Tombstones tombstones,
         Set<String> copies,
         List<Address> nodes,
         long lastRun,
         List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, QueuedRuns.NONE, copies, nodes, 0, List.of());
+        this(runs, QueuedRuns.NONE, Tombstones.NONE, copies, nodes, 0, List.of());
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

@@ -17,6 +17,10 @@ public record IndexSummary(Map<String, IndexProgress> known, boolean whole) {
     /** Keeps only the runs of which a ledger knows less. */
     public IndexSummary beyond(Ledger ledger) {
         Map<String, IndexProgress> ahead = new HashMap<>(known);
+        ahead.entrySet()
+                .removeIf(run -> ledger.deletions()
+                        .tombstones()
+                        .cover(run.getKey(), run.getValue().serial()));
         ledger.runs().forEach(run -> ahead.computeIfPresent(run.identity(), (_, own) -> own.exceeds(run) ? own : null));
         return new IndexSummary(ahead, whole);
     }

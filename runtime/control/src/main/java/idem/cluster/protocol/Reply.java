@@ -4,6 +4,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
@@ -92,7 +93,7 @@ public sealed interface Reply {
 
     record Listed(RunListing run) implements Reply {}
 
-    record IndexUpdates(List<IndexUpdate> updates) implements Reply {}
+    record IndexUpdates(List<IndexUpdate> updates, Tombstones tombstones) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(ClusterGeneration era, int disk) implements Reply {}

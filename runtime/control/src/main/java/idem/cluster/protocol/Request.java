@@ -5,9 +5,11 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.RunSerial;
 import idem.engine.run.RunState;
 import idem.verifier.logs.LogMessage;
 import java.util.List;
@@ -86,6 +88,9 @@ public sealed interface Request {
 
     /** Asks whichever node listens at an address who it is. */
     record Identify() implements Request {}
+
+    /** Has a node sync to its index that some runs have been deleted. */
+    record SyncTombstones(Tombstones tombstones) implements Request {}
 
     /** A request about a node's process or its files, which no protocol of the cluster depends on. */
     sealed interface ForMachine extends Request {}
@@ -171,6 +176,17 @@ public sealed interface Request {
 
     record Cancel(long run) implements ForLeader {}
 
+    record Delete(String identity) implements ForLeader {}
+
+    /** Keeps a run from being deleted, or with an empty reason lifts that. The time is by the client's wall clock. */
+    record Hold(String identity, String reason, long atMs) implements ForLeader {}
+
+    /** Sets {@link idem.cluster.ledger.RetentionRule#keepMs}. */
+    record Retain(long keepMs) implements ForLeader {}
+
+    /** Adds the deletions that a recovery found. */
+    record AddTombstones(Tombstones tombstones) implements ForLeader {}
+
     record Status() implements ForLeader {}
 
     record Locate(String sha256) implements ForLeader {}
@@ -197,7 +213,11 @@ public sealed interface Request {
      * @param whole whether it could all be read
      */
     record UpdateIndex(
-            int node, Map<String, IndexUpdate.Position> held, Map<String, IndexProgress> known, boolean whole)
+            int node,
+            Map<String, IndexUpdate.Position> held,
+            Map<String, IndexProgress> known,
+            boolean whole,
+            Tombstones tombstones)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */
@@ -210,8 +230,8 @@ public sealed interface Request {
         }
     }
 
-    /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. */
-    record Listing(String identity, int first) implements ForLeader {}
+    /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. It is refused if the run has been deleted. */
+    record Listing(String identity, RunSerial serial, int first) implements ForLeader {}
 
     /** Names the nodes that did not answer a recovery, so that they are told of it if they return. */
     record Unanswered(List<Address> nodes) implements ForLeader {}

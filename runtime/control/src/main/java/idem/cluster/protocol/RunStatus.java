@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param owners the node that runs each shard, or -1
  * @param placeInQueue counting from 1, or 0 unless it is queued
  * @param requeues how often it has gone back to its checkpoint, since runs had filled a heap between them
+ * @param hold why it must not be deleted, or empty
  */
 public record RunStatus(
         long id,
@@ -43,7 +44,8 @@ public record RunStatus(
         String error,
         List<Integer> owners,
         int placeInQueue,
-        int requeues) {
+        int requeues,
+        String hold) {
     public boolean isQueued() {
         return placeInQueue > 0;
     }

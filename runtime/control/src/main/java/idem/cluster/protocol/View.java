@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
  * @param erasedAt see {@link idem.cluster.ledger.Roster#erasedAt}
  * @param plans the plan of each run that is to have hosts
  * @param identities of those runs, and of the queued ones whose checkpoints must be kept
+ * @param serials of the same runs
  * @param tags of the runs that are to have hosts; see {@link idem.cluster.transport.RunTag}
  * @param lastRun the highest number that a run has had
  * @param applied a position in the log that has been committed
@@ -29,6 +31,7 @@ public record View(
         List<Address> voters,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
+        Map<Long, RunSerial> serials,
         Map<Long, Long> tags,
         long lastRun,
         LogPosition applied,
@@ -68,6 +71,7 @@ public record View(
         List<NodeRecord> news = records.stream()
                 .filter(node -> node.changedAt() > version || erasedAt > version)
                 .toList();
-        return new View(stamp, version, news, erasedAt, voters, plans, identities, tags, lastRun, applied, lineage);
+        return new View(
+                stamp, version, news, erasedAt, voters, plans, identities, serials, tags, lastRun, applied, lineage);
     }
 }

@@ -2,6 +2,7 @@ package idem.cluster.recovery;
 
 import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
@@ -18,23 +19,30 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up what some disks hold. */
+/** Adds up what some disks hold. A run that any of them knows to have been deleted is left out. */
 public final class DiskInventory {
     private final Map<String, List<Integer>> holders = new HashMap<>();
     private List<RunListing> runs = List.of();
     private QueuedRuns queued = QueuedRuns.NONE;
+    private Tombstones tombstones = Tombstones.NONE;
 
     /** Takes in one disk, which the results will name by the given number. */
     public void add(int disk, DiskContents contents) {
         contents.copies()
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
-        runs = RunListing.byRun(Stream.concat(runs.stream(), contents.runs().stream()));
+        tombstones = tombstones.plus(contents.tombstones());
+        runs = RunListing.byRun(
+                Stream.concat(runs.stream(), contents.runs().stream()).filter(run -> !tombstones.cover(run)));
         add(contents.queued());
     }
 
     void add(QueuedRuns more) {
         queued = queued.plus(more);
+    }
+
+    Tombstones tombstones() {
+        return tombstones;
     }
 
     QueuedRuns queued() {

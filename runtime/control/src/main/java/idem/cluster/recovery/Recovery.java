@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
  * </ol>
  *
- * A group that still works is kept, and is only given the runs, results and ends that it lacks. No step deletes anything, so a recovery
- * that is cut short at any point can be made again.
+ * A group that still works is kept, and is only given the runs, results and ends that it lacks. No step deletes anything
+ * but what had been deleted before, so a recovery that is cut short at any point can be made again.
  */
 public final class Recovery implements AutoCloseable {
     /** Long enough for restarted seats to survey each other, to wait for the silent ones, and to hold an election. */
@@ -196,6 +196,7 @@ public final class Recovery implements AutoCloseable {
                         .reduce(Math.max(lastKnownRun, found.lastRun()), Math::max);
         commit(nodes, new Request.Unanswered(found.silent()));
         commit(nodes, new Request.SkipRuns(lastRun));
+        commit(nodes, new Request.AddTombstones(found.tombstones()));
         for (FoundRun run : found.runs()) {
             restore(nodes, run.listing(), run.queued());
 
@@ -204,7 +205,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.EndRecovery());
         List<FoundRun> kept = new ArrayList<>();
         for (FoundRun run : found.runs()) {
-            kept.add(run.keptAs(listing(nodes, run.listing().identity())));
+            listing(nodes, run.listing()).map(run::keptAs).ifPresent(kept::add);
         }
         kept.sort(Comparator.comparingLong(run -> run.listing().number()));
 
@@ -275,24 +276,31 @@ public final class Recovery implements AutoCloseable {
     private void announceDisputed(List<Address> nodes, List<Address> disks, FoundRun run)
             throws IOException, InterruptedException {
         if (!run.disputed().isEmpty()) {
-            List<SavedResult> leftOut =
-                    run.keptAs(listing(nodes, run.listing().identity())).disputed();
+            List<SavedResult> leftOut = listing(nodes, run.listing())
+                    .map(run::keptAs)
+                    .map(FoundRun::disputed)
+                    .orElse(List.of());
             var dispute = new Request.Dispute(List.of(run.listing().only(List.of(), leftOut)));
             disks.stream().map(node -> send(node, dispute)).toList().forEach(CompletableFuture::join);
         }
     }
 
-    private RunListing listing(List<Address> nodes, String identity) throws IOException, InterruptedException {
+    /** Returns a run as the ledger has it, unless it has been deleted meanwhile. */
+    private Optional<RunListing> listing(List<Address> nodes, RunListing run) throws IOException, InterruptedException {
         List<RunListing> pages = new ArrayList<>();
         do {
-            var request = new Request.Listing(identity, pages.size() * IndexUpdate.MOST_RESULTS);
-            pages.add(poll(
+            var request = new Request.Listing(
+                    run.identity(), run.lifecycle().serial(), pages.size() * IndexUpdate.MOST_RESULTS);
+            Reply reply = poll(
                             PATIENCE,
-                            () -> askLeader(nodes, request)
-                                    .map(reply -> reply instanceof Reply.Listed(RunListing page) ? page : null))
-                    .orElseThrow(() -> cutShort("the control group stopped answering")));
+                            () -> askLeader(nodes, request).filter(answer -> !(answer instanceof Reply.Redirect)))
+                    .orElseThrow(() -> cutShort("the control group stopped answering"));
+            if (!(reply instanceof Reply.Listed(RunListing page))) {
+                return Optional.empty();
+            }
+            pages.add(page);
         } while (pages.getLast().results().size() == IndexUpdate.MOST_RESULTS);
-        return RunListing.byRun(pages.stream()).getFirst();
+        return Optional.of(RunListing.byRun(pages.stream()).getFirst());
     }
 
     private void commit(List<Address> nodes, Request.ForLeader request) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.Reply;
@@ -39,6 +40,7 @@ public record Survivors(
         List<Address> silent,
         List<FoundRun> runs,
         QueuedRuns queued,
+        Tombstones tombstones,
         long lastRun,
         List<String> unreadable) {
     private static final int AT_ONCE = 32;
@@ -83,7 +85,8 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(eras, silent, findings.runs(), findings.queued(), lastRun, unreadable);
+        return new Survivors(
+                eras, silent, findings.runs(), findings.queued(), findings.tombstones(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -131,6 +134,7 @@ public record Survivors(
                 silent,
                 runs,
                 queued,
+                tombstones,
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
@@ -138,7 +142,7 @@ public record Survivors(
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(eras, silent, nextRuns, queued, lastRun, unreadable);
+        return new Survivors(eras, silent, nextRuns, queued, tombstones, lastRun, unreadable);
     }
 
     public List<Address> nodes() {

@@ -1,5 +1,9 @@
 package idem.cluster.index;
 
+import idem.cluster.store.ResultLabel;
+import idem.cluster.transport.RunSerial;
+import java.util.stream.Stream;
+import idem.cluster.ledger.Tombstones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
@@ -65,15 +69,62 @@ class ResultIndexTest {
         Path file = folder.resolve("index");
         catchUp(new ResultIndex(file), ledgerWith(2500));
         List<String> told = new ArrayList<>();
-        assertThat(ResultIndex.read(file, told::add)).hasSize(3);
+        assertThat(ResultIndex.read(file, _ -> {}, told::add)).hasSize(3);
         assertThat(told).isEmpty();
 
         byte[] bytes = Files.readAllBytes(file);
         Arrays.fill(bytes, 0, 100, (byte) 0);
         Files.write(file, bytes);
 
-        assertThat(ResultIndex.read(file, told::add)).hasSize(2);
+        assertThat(ResultIndex.read(file, _ -> {}, told::add)).hasSize(2);
         assertThat(told).containsExactly(file.toString());
+    }
+
+    @Test
+    void aDeletedRunsBlobsAreNoLongerNamedUnlessAnotherRunSharesThem() throws IOException {
+        Path file = folder.resolve("index");
+        var index = new ResultIndex(file);
+        label(index, "run", 5, "own");
+        label(index, "run", 5, "shared");
+        label(index, "same number in another history", 6, "shared");
+
+        index.keepTombstones(tombstoneOfRun());
+        assertThat(index.compact()).containsExactly("run");
+        label(index, "run", 5, "late");
+
+        for (ResultIndex opened : List.of(index, new ResultIndex(file))) {
+            assertThat(Stream.of("own", "shared", "late").filter(opened::names)).containsExactly("shared");
+            assertThat(opened.summary().known()).containsOnlyKeys("same number in another history");
+            assertThat(opened.tombstones()).isEqualTo(tombstoneOfRun());
+        }
+    }
+
+    @Test
+    void aCompactionFollowsACrashAndKeepsTheMarkOfDamageAndTheHighestNumber() throws IOException {
+        Path file = Files.writeString(folder.resolve("index"), "what is left of a record");
+        var crashed = new ResultIndex(file);
+        label(crashed, "run", 5, "own");
+        crashed.keepLastRun(1001);
+        crashed.keepTombstones(tombstoneOfRun());
+
+        assertThat(new ResultIndex(file).compact()).containsExactly("run");
+
+        List<String> told = new ArrayList<>();
+        assertThat(ResultIndex.read(file, _ -> {}, told::add)).isEmpty();
+        assertThat(told).hasSize(1);
+        assertThat(new ResultIndex(file).lastRun()).isEqualTo(1001);
+    }
+
+    private static void label(ResultIndex index, String identity, long draw, String hash) throws IOException {
+        index.label(new ResultLabel(1, identity, new RunSerial(draw, 1), hash), new BlobRef(hash, 1, List.of()));
+    }
+
+    private static Tombstones tombstoneOfRun() {
+        return Ledger.EMPTY
+                .apply(new Entry.Submit("run", Origin.UNKNOWN, RunState.stopped(Phase.CANCELLED, List.of(), null, ""), 5))
+                .apply(new Entry.Delete("run"))
+                .deletions()
+                .tombstones();
     }
 
     private static void catchUp(ResultIndex index, Ledger ledger) throws IOException {

@@ -30,7 +30,15 @@ class LedgerTest {
     void aCopyCostsLittleToRecordHoweverManyCameBefore() {
         Map<String, List<Integer>> moved =
                 IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(String::valueOf, List::of));
-        var ledger = new Ledger(0, ClusterGeneration.FIRST, 0, Roster.EMPTY, List.of(), moved, PartialEntries.NONE)
+        var ledger = new Ledger(
+                        0,
+                        ClusterGeneration.FIRST,
+                        0,
+                        Roster.EMPTY,
+                        List.of(),
+                        moved,
+                        PartialEntries.NONE,
+                        Deletions.NONE)
                 .apply(new Entry.Move("first", List.of(1)));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();

@@ -7,6 +7,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -119,7 +120,9 @@ class DiskInventoryTest {
     private void addVoter(int disk, Ledger log, String... copies) {
         List<RunListing> runs =
                 log.runs().stream().map(run -> run.listing().withoutStop()).toList();
-        findings.add(disk, new DiskContents(runs, QueuedRuns.in(log), Set.of(copies), List.of(), 0, List.of()));
+        findings.add(
+                disk,
+                new DiskContents(runs, QueuedRuns.in(log), Tombstones.NONE, Set.of(copies), List.of(), 0, List.of()));
     }
 
     private static SavedResult chunked(List<Integer> holders, String... hashes) {

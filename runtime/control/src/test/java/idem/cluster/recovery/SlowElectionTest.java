@@ -2,6 +2,7 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
@@ -65,7 +66,9 @@ class SlowElectionTest {
                         List.of(),
                         0,
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        NumberRanges.EMPTY,
+                        0));
             default -> new Reply.Done();
         };
     }

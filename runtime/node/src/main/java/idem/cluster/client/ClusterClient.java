@@ -417,6 +417,21 @@ public final class ClusterClient implements AutoCloseable {
         line.ask(new Request.Cancel(run), Reply.Done.class);
     }
 
+    /** Deletes a run that has stopped and is not held, with its twin and its results, for good. */
+    public void delete(String identity) {
+        line.ask(new Request.Delete(identity), Reply.Done.class);
+    }
+
+    /** Keeps a run from being deleted, or with an empty reason lifts that. */
+    public void hold(String identity, String reason) {
+        line.ask(new Request.Hold(identity, reason, System.currentTimeMillis()), Reply.Done.class);
+    }
+
+    /** Has runs deleted once they have been over for so long, or with zero never. */
+    public void retain(Duration time) {
+        line.ask(new Request.Retain(time.toMillis()), Reply.Done.class);
+    }
+
     /** Moves shards and any seat off a node, or, with false, lets it take them again. It does not wait for them to go. */
     public void drain(Address node, boolean draining) {
         line.ask(new Request.Drain(node, draining), Reply.Done.class);

@@ -6,6 +6,7 @@ import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
@@ -79,7 +80,7 @@ public final class ClusterMember implements AutoCloseable {
                 machine.isCrowded(),
                 machine::comingPauseMs,
                 events);
-        indexFollower = new IndexFollower(machine.index(), calls, loop);
+        indexFollower = new IndexFollower(machine.index(), calls, loop, machine::deleted);
     }
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
@@ -180,6 +181,11 @@ public final class ClusterMember implements AutoCloseable {
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
             case Request.PassOn call -> calls.passOn(call);
             case Request.Identify _ -> now(new Reply.Identified(who));
+            case Request.SyncTombstones(Tombstones deleted) ->
+                loop.offload(() -> {
+                    machine.index().keepTombstones(deleted);
+                    return new Reply.Done();
+                });
             case Request.Raft call -> seats().deliver(call);
             case Request.Survey survey -> seats().survey(survey);
             case Request.SurveyNode survey -> seats().survey(survey);

@@ -4,6 +4,7 @@ import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.Folders;
@@ -62,12 +63,14 @@ public record DiskReader(Path root) {
     private DiskContents contents(DiskReader blobs, List<String> unreadable) {
         List<OfflineVoterReader> seats = OfflineVoterReader.readAll(DataFolder.controlIn(root));
         seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
+        List<Tombstones> deleted = new ArrayList<>();
         // The index comes after the seats, whose runs may be moving into it.
-        List<RunListing> indexed =
-                ResultIndex.read(DataFolder.indexIn(root), unreadable::add).toList();
+        List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), deleted::add, unreadable::add)
+                .toList();
         return new DiskContents(
                 RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
                 seats.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
+                deleted.getFirst(),
                 blobs.hashes(unreadable),
                 seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
                 seats.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),

@@ -96,7 +96,9 @@ final class Hosts implements AutoCloseable {
             leader = view.leader();
             connectionReset(view.leader().address());
         }
-        view.identities().forEach(store::identify);
+        view.identities()
+                .forEach((run, identity) -> store.identify(
+                        run, identity, Objects.requireNonNull(view.serials().get(run))));
         view.plans()
                 .forEach((run, plan) -> byRun.computeIfAbsent(
                         run, _ -> start(Objects.requireNonNull(view.tags().get(run)), plan)));

@@ -46,6 +46,9 @@ public interface Machine {
     /** Takes note of each view, before any run in it is hosted. It does not block. */
     default void viewed(View view) {}
 
+    /** Drops what it keeps of a deleted run outside the store. It may block. */
+    default void deleted(String runIdentity) {}
+
     /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */
     void leaveHistory();
 

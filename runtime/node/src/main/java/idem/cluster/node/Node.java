@@ -305,6 +305,7 @@ public final class Node implements AutoCloseable {
                     new DiskContents(
                             onDisk.runs(),
                             onDisk.queued(),
+                            onDisk.tombstones(),
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),
@@ -385,6 +386,11 @@ public final class Node implements AutoCloseable {
         public void viewed(View view) {
             notes.votersAre(view.voters());
             logs.viewed(view);
+        }
+
+        @Override
+        public void deleted(String runIdentity) {
+            logs.delete(runIdentity);
         }
 
         @Override

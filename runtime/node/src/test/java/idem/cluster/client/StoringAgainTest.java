@@ -10,6 +10,7 @@ import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -111,7 +112,9 @@ class StoringAgainTest {
                         List.copyOf(runs),
                         runs.size(),
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        NumberRanges.EMPTY,
+                        0));
             case Request.Submit submit -> {
                 if (recorded) {
                     runs.add(new RunStatus(
@@ -131,7 +134,8 @@ class StoringAgainTest {
                             "",
                             List.of(),
                             0,
-                            0));
+                            0,
+                            ""));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();
                 yield new Reply.StoreAgain(List.of(submit.state().plan()));

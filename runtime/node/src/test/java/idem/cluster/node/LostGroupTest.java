@@ -18,6 +18,7 @@ import idem.cluster.store.Folders;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
@@ -166,7 +167,9 @@ class LostGroupTest {
             }
             // The leader fell after this result had been stored, and before it was recorded.
             new ResultIndex(cluster.data(cluster.addresses().getFirst()).resolve("index"))
-                    .label(new ResultLabel(2, "later", "late"), new BlobRef(Sha256.of(new byte[] {'4'}), 1, List.of()));
+                    .label(
+                            new ResultLabel(2, "later", RunSerial.NONE, "late"),
+                            new BlobRef(Sha256.of(new byte[] {'4'}), 1, List.of()));
             cluster.start(cluster.addresses());
 
             assertThat(recover(cluster).status().runs())

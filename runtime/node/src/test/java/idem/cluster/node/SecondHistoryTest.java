@@ -18,6 +18,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Faults;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
@@ -216,7 +217,8 @@ class SecondHistoryTest {
 
             InProcessCluster.await(() ->
                     cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why) && why.contains("halted"));
-            InProcessCluster.await(() -> cluster.ask(new Request.Listing("saved", 0)) instanceof Reply.Listed);
+            InProcessCluster.await(
+                    () -> cluster.ask(new Request.Listing("saved", RunSerial.NONE, 0)) instanceof Reply.Listed);
         }
     }
 

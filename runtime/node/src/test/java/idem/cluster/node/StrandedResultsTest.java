@@ -13,6 +13,7 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.store.Folders;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -265,7 +266,8 @@ class StrandedResultsTest {
         Address holder = copyWithoutItsSeat(cluster);
         store(cluster, holder, identity);
         if (saved) {
-            new ResultIndex(DataFolder.indexIn(cluster.data(holder))).confirm(1, identity, List.of(LAST));
+            new ResultIndex(DataFolder.indexIn(cluster.data(holder)))
+                    .confirm(1, identity, RunSerial.NONE, List.of(LAST));
         }
         cluster.restore(founder.getFirst(), backup);
         cluster.start(founder);
@@ -287,7 +289,7 @@ class StrandedResultsTest {
     private static void store(InProcessCluster cluster, Address node, String identity) throws IOException {
         Files.write(LeavingDisksTest.copyOf(LAST, cluster, node), CONTENT);
         new ResultIndex(DataFolder.indexIn(cluster.data(node)))
-                .label(new ResultLabel(1, identity, LAST.name()), LAST.firstChunk());
+                .label(new ResultLabel(1, identity, RunSerial.NONE, LAST.name()), LAST.firstChunk());
     }
 
     /** Returns once the founder's mark is past all that had been committed before. */

@@ -8,6 +8,7 @@ import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
@@ -35,7 +36,7 @@ class UnreadableFilesTest {
             Path index = root.resolve("index");
             Path copies = Files.createDirectories(data.blobs().resolve("copies"));
             Files.write(copies.resolve(RESULT.sha256()), new byte[] {4});
-            data.openIndex().label(new ResultLabel(1, "forgotten", "only"), RESULT);
+            data.openIndex().label(new ResultLabel(1, "forgotten", RunSerial.NONE, "only"), RESULT);
             byte[] bytes = Files.readAllBytes(index);
             bytes[bytes.length / 2] ^= 1;
             switch (harm) {
@@ -49,7 +50,9 @@ class UnreadableFilesTest {
             assertThat(opened.names(RESULT.sha256())).isTrue();
             assertThat(opened.names("b".repeat(64))).isFalse();
             if (!harm.equals("unreadable")) {
-                opened.label(new ResultLabel(2, "later", "other"), new BlobRef("c".repeat(64), 1, List.of()));
+                opened.label(
+                        new ResultLabel(2, "later", RunSerial.NONE, "other"),
+                        new BlobRef("c".repeat(64), 1, List.of()));
                 assertThat(data.openIndex().names(RESULT.sha256()))
                         .as("after another restart")
                         .isTrue();

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
 import idem.engine.run.SavedResult;
@@ -51,7 +52,7 @@ public sealed interface BlobRequest {
     record Hold(List<String> hashes, long readWithinMs) implements BlobRequest {}
 
     /** Says that the control group has recorded some results. The answer means that the disk has synced that fact. */
-    record Confirm(long run, String runIdentity, List<SavedResult> results) implements BlobRequest {}
+    record Confirm(long run, String runIdentity, RunSerial serial, List<SavedResult> results) implements BlobRequest {}
 
     /** Lists the next page of durable copies, in the order of their hashes. The first is after the empty string. */
     record Survey(String after) implements BlobRequest {}

@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import idem.cluster.time.Loop;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.checkpoint.Bundler;
@@ -18,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk, served to the cluster, and the node's way to everyone else's. It is thread-safe, and never blocks. */
@@ -69,8 +71,8 @@ public final class BlobStore implements AutoCloseable {
     }
 
     /** Tells the store a run's identity, with which it labels the results that it is given for that run. */
-    public void identify(long run, String identity) {
-        runs.computeIfAbsent(run, RunBlobs::new).identity = identity;
+    public void identify(long run, String identity, RunSerial serial) {
+        runs.computeIfAbsent(run, RunBlobs::new).labelOf = name -> new ResultLabel(run, identity, serial, name);
     }
 
     /** Fetches a blob that is not yet any run's, as {@link Blobs#get} does. */
@@ -139,7 +141,7 @@ public final class BlobStore implements AutoCloseable {
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
         private final AtomicLong trailingBytes = new AtomicLong();
-        private volatile @Nullable String identity;
+        private volatile @Nullable Function<String, ResultLabel> labelOf;
 
         RunBlobs(long run) {
             this.run = run;
@@ -167,7 +169,7 @@ public final class BlobStore implements AutoCloseable {
         @Override
         public CompletableFuture<BlobRef> putResult(String name, byte[] content) {
             return putAtOnce(
-                    () -> Content.ofResult(new ResultLabel(run, Objects.requireNonNull(identity), name), content));
+                    () -> Content.ofResult(Objects.requireNonNull(labelOf).apply(name), content));
         }
 
         @Override

@@ -6,6 +6,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.RequestHandler;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import idem.engine.run.SavedResult;
@@ -120,8 +121,8 @@ final class DiskService implements RequestHandler {
                 onDisk(() -> new BlobAnswer.Held(hashes.stream()
                         .filter(sha256 -> hold(sha256, readWithinMs))
                         .toList()));
-            case BlobRequest.Confirm(long run, String identity, List<SavedResult> results) ->
-                change(() -> timed(0, () -> names.confirm(run, identity, results)));
+            case BlobRequest.Confirm(long run, String identity, RunSerial serial, List<SavedResult> results) ->
+                change(() -> timed(0, () -> names.confirm(run, identity, serial, results)));
             case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
             case BlobRequest.Trim(List<DurableCopy> surplus) ->

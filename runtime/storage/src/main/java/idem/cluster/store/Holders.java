@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -41,8 +42,9 @@ public final class Holders {
     }
 
     /** Has a disk sync the fact that some results are saved, and yields whether it did. It never fails. */
-    public CompletableFuture<Boolean> confirm(Disk disk, long run, String runIdentity, List<SavedResult> results) {
-        return disks.ask(disk, new BlobRequest.Confirm(run, runIdentity, results), Timeouts.SLOW_ANSWER)
+    public CompletableFuture<Boolean> confirm(
+            Disk disk, long run, String runIdentity, RunSerial serial, List<SavedResult> results) {
+        return disks.ask(disk, new BlobRequest.Confirm(run, runIdentity, serial, results), Timeouts.SLOW_ANSWER)
                 .thenApply(BlobAnswer.Done.class::isInstance);
     }
 

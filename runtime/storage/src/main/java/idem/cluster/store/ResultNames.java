@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -11,7 +12,7 @@ public interface ResultNames {
     void label(ResultLabel label, BlobRef blob) throws IOException;
 
     /** Notes, durably, that the control group has recorded some results. */
-    void confirm(long run, String runIdentity, List<SavedResult> results) throws IOException;
+    void confirm(long run, String runIdentity, RunSerial serial, List<SavedResult> results) throws IOException;
 
     /** Says whether a blob is part of any run that this disk has heard of, even one that the leader has forgotten. */
     boolean names(String sha256);

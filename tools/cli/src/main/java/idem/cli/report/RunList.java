@@ -13,7 +13,9 @@ public record RunList(List<RunStatus> runs) {
             table.add(
                     Long.toString(run.id()),
                     run.origin().title(),
-                    StatusReport.word(run.verdict()) + (run.isQueued() ? " (" + run.placeInQueue() + ")" : ""),
+                    StatusReport.word(run.verdict())
+                            + (run.isQueued() ? " (" + run.placeInQueue() + ")" : "")
+                            + (run.hold().isEmpty() ? "" : ", held"),
                     Integer.toString(run.origin().booking().priority()),
                     Units.count(run.results()),
                     Instant.ofEpochMilli(run.origin().submittedAtMillis())

@@ -139,6 +139,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("phase", word(run.verdict()))
                 .put("place_in_queue", run.isQueued() ? run.placeInQueue() : null)
                 .put("requeues", run.requeues())
+                .put("hold", run.hold())
                 .put("submitted_ms", run.origin().submittedAtMillis());
         if (run.phase() == Phase.RUNNING) {
             json.put("objects", run.progress().objects())

@@ -1,0 +1,86 @@
+package idem.cluster.index;
+
+import idem.cluster.ledger.IndexProgress;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.transport.RunSerial;
+import idem.engine.run.SavedResult;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What one disk knows of one run. It is thread-safe. */
+final class Knowledge {
+    private final Set<String> results = new HashSet<>();
+    private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
+    private final Map<String, SavedResult> disputedByName = new HashMap<>();
+
+    /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
+    private final Set<String> outOfTurn = new HashSet<>();
+
+    private long number;
+    private RunSerial serial = RunSerial.NONE;
+    private int resultsAtStop = Integer.MAX_VALUE;
+
+    synchronized void add(RunListing listing, boolean inTurn) {
+        number = Math.max(number, listing.number());
+        serial = serial.isKnown() ? serial : listing.lifecycle().serial();
+        for (SavedResult result : listing.confirmed()) {
+            if (results.add(result.name()) && !inTurn) {
+                outOfTurn.add(result.name());
+            } else if (inTurn) {
+                outOfTurn.remove(result.name());
+            }
+            unconfirmedByName.remove(result.name());
+            disputedByName.remove(result.name());
+        }
+
+        listing.unconfirmed().stream()
+                .filter(result -> !results.contains(result.name()))
+                .forEach(result -> unconfirmedByName.put(result.name(), result));
+        RunListing.Stop stop = listing.stop();
+        if (stop != null && stop.isConfirmed()) {
+            resultsAtStop =
+                    resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
+        }
+    }
+
+    /** Of a name's hashes, one that has a copy here is kept. */
+    synchronized void dispute(List<SavedResult> disputed, Predicate<SavedResult> hasCopy) {
+        for (SavedResult result : disputed) {
+            results.remove(result.name());
+            outOfTurn.remove(result.name());
+            disputedByName.merge(result.name(), result, (one, other) -> hasCopy.test(one) ? one : other);
+        }
+    }
+
+    synchronized RunSerial serial() {
+        return serial;
+    }
+
+    synchronized List<SavedResult> notYetConfirmed(List<SavedResult> saved) {
+        return saved.stream().filter(result -> !results.contains(result.name())).toList();
+    }
+
+    synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
+        boolean stopped = results.size() >= resultsAtStop;
+        return new IndexProgress(
+                number,
+                serial,
+                results.size(),
+                Set.copyOf(outOfTurn),
+                stopped,
+                stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
+                namesWithCopies(disputedByName, hasCopy));
+    }
+
+    private static Set<String> namesWithCopies(Map<String, SavedResult> byName, Predicate<SavedResult> hasCopy) {
+        return byName.entrySet().stream()
+                .filter(result -> hasCopy.test(result.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,111 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.Deletions;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RetentionRule;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Tombstones;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes and holds runs, and keeps the retention rule's clock going. Only the control thread may call it. */
+final class DeletionHandler {
+    private static final int STEPS_PER_PERIOD = 100;
+    private static final Duration SHORTEST_STEP = Duration.ofSeconds(1);
+    private static final Duration LONGEST_STEP = Duration.ofMinutes(10);
+    private static final Logger LOG = LoggerFactory.getLogger(DeletionHandler.class);
+
+    private final Term term;
+    private final VoterReconfigurer seats;
+    private final Calls calls;
+    private long countedUntilMs;
+
+    DeletionHandler(Term term, VoterReconfigurer seats, Calls calls) {
+        this.term = term;
+        this.seats = seats;
+        this.calls = calls;
+    }
+
+    CompletableFuture<Reply> delete(String identity) {
+        return commit(new Entry.Delete(identity), "on request").thenCompose(ledger -> {
+            if (ledger.deletions().recent().contains(identity)) {
+                return syncToVoters(ledger.deletions().tombstones());
+            }
+            return CompletableFuture.completedFuture(ledger.runWithIdentity(identity)
+                    .map(run -> Deletions.objectionTo(run, ledger)
+                            .<Reply>map(Reply.Refused::new)
+                            .orElseGet(() -> new Reply.NotYet("the run has just changed")))
+                    .orElseGet(() -> noSuchRun(identity)));
+        });
+    }
+
+    CompletableFuture<Reply> hold(Request.Hold hold) {
+        return term.read()
+                .thenCompose(ledger -> {
+                    long lastMs = ledger.runWithIdentity(hold.identity())
+                            .map(run -> run.lifecycle().holdChangedAtMs())
+                            .orElse(0L);
+                    return term.commit(
+                            new Entry.Hold(hold.identity(), hold.reason(), Math.max(lastMs + 1, hold.atMs())));
+                })
+                .thenApply(ledger -> ledger.runWithIdentity(hold.identity())
+                        .map(run -> replyTo(hold, run))
+                        .orElseGet(() -> noSuchRun(hold.identity())));
+    }
+
+    void tick(Ledger ledger, long nowMs) {
+        RetentionRule rule = ledger.deletions().rule();
+        long elapsedMs = nowMs - countedUntilMs;
+        if (!rule.isOn()) {
+            countedUntilMs = nowMs;
+        } else if (elapsedMs
+                >= Math.clamp(rule.keepMs() / STEPS_PER_PERIOD, SHORTEST_STEP.toMillis(), LONGEST_STEP.toMillis())) {
+            countedUntilMs = nowMs;
+            var _ = commit(new Entry.Age(rule.clockMs(), rule.clockMs() + elapsedMs), "by the retention rule");
+        }
+    }
+
+    private static Reply replyTo(Request.Hold hold, RunRecord run) {
+        if (!run.lifecycle().hold().equals(hold.reason())) {
+            return new Reply.NotYet("another hold or release came in between");
+        }
+        LOG.info("run {} ({}) is {}", run.id(), run.identity(), run.lifecycle().isHeld() ? "held" : "released");
+        return new Reply.Done();
+    }
+
+    private CompletableFuture<Ledger> commit(Entry entry, String cause) {
+        List<RunRecord> before = term.ledger().runs();
+        return term.commit(entry).thenApply(ledger -> {
+            before.stream()
+                    .filter(run -> !(entry instanceof Entry.Delete(String identity))
+                            || run.identity().equals(identity))
+                    .filter(run -> ledger.run(run.id()).isEmpty())
+                    .forEach(run -> LOG.info("run {} ({}) is deleted {}", run.id(), run.identity(), cause));
+            return ledger;
+        });
+    }
+
+    /** A recovery can't tell which of a log's entries were committed, so it believes only the tombstones in the disks' indexes. */
+    private CompletableFuture<Reply> syncToVoters(Tombstones tombstones) {
+        List<CompletableFuture<Boolean>> syncs = seats.addresses().stream()
+                .map(voter -> calls.send(voter, new Request.SyncTombstones(tombstones), Timeouts.ANSWER)
+                        .handle((reply, _) -> reply instanceof Reply.Done))
+                .toList();
+        return CompletableFuture.allOf(syncs.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> syncs.stream().filter(CompletableFuture::join).count() > syncs.size() / 2
+                        ? new Reply.Done()
+                        : new Reply.NotYet("the run is deleted, but too few of the voters' disks have noted that"));
+    }
+
+    private static Reply noSuchRun(String identity) {
+        return new Reply.Refused("there is no run " + identity + "; it may have been deleted");
+    }
+}

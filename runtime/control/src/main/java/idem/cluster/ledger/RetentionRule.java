@@ -1,0 +1,42 @@
+package idem.cluster.ledger;
+
+import idem.verifier.stored.Tag;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How long runs are kept once they have stopped. It has a clock of its own, which leaders move on by the time that they have
+ * measured while the rule was on. So a machine whose date is wrong deletes nothing early.
+ *
+ * @param keepMs is 0 if runs are kept for good
+ * @param stoppedAtMs when each run, by its number, was first seen to have stopped
+ */
+public record RetentionRule(
+        @Tag(1) long keepMs, @Tag(2) long clockMs, @Tag(3) Map<Long, Long> stoppedAtMs) {
+    /**
+     * A rule keeps the disks from filling. It is off by default, since it destroys saved results. Turn it on where those are
+     * archived, or are not needed for long. See journal/deleting-runs.md.
+     */
+    static final RetentionRule OFF = new RetentionRule(0, 0, Map.of());
+
+    public boolean isOn() {
+        return keepMs > 0;
+    }
+
+    RetentionRule keeping(long millis) {
+        return new RetentionRule(millis, clockMs, millis > 0 ? stoppedAtMs : Map.of());
+    }
+
+    RetentionRule at(long nowMs, List<RunRecord> runs) {
+        Map<Long, Long> stamps = new TreeMap<>();
+        runs.stream()
+                .filter(run -> !run.isRunning())
+                .forEach(run -> stamps.put(run.id(), stoppedAtMs.getOrDefault(run.id(), nowMs)));
+        return new RetentionRule(keepMs, nowMs, stamps);
+    }
+
+    boolean hasExpired(RunRecord run) {
+        return isOn() && clockMs - stoppedAtMs.getOrDefault(run.id(), clockMs) >= keepMs;
+    }
+}

@@ -1,0 +1,65 @@
+package idem.cluster.ledger;
+
+import idem.cluster.transport.RunSerial;
+import idem.verifier.stored.Tag;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Exactly which runs have been deleted. The ledger and every disk keep these for good, and they win over any record of a run.
+ * Each leader costs a range, and so may each run that remains, but a deleted run costs nothing. See journal/deleting-runs.md.
+ *
+ * @param serialsByDraw the numbers in their {@link RunSerial}s
+ * @param identities of those that had no serial, since an earlier build accepted them
+ * @param numbers by which users knew them. These are only for messages, since another history may have given one to another run.
+ */
+public record Tombstones(
+        @Tag(1) SortedMap<Long, NumberRanges> serialsByDraw,
+        @Tag(2) Set<String> identities,
+        @Tag(3) NumberRanges numbers) {
+    public static final Tombstones NONE = of(List.of());
+
+    static Tombstones of(List<RunRecord> runs) {
+        SortedMap<Long, NumberRanges> serials = runs.stream()
+                .map(RunRecord::serial)
+                .filter(RunSerial::isKnown)
+                .collect(Collectors.groupingBy(
+                        RunSerial::draw,
+                        TreeMap::new,
+                        Collectors.mapping(
+                                RunSerial::number,
+                                Collectors.collectingAndThen(Collectors.toList(), NumberRanges::of))));
+        return new Tombstones(
+                serials,
+                runs.stream()
+                        .filter(run -> !run.serial().isKnown())
+                        .map(RunRecord::identity)
+                        .collect(Collectors.toSet()),
+                NumberRanges.of(runs.stream().map(RunRecord::id).toList()));
+    }
+
+    public boolean cover(String identity, RunSerial serial) {
+        return identities.contains(identity)
+                || serialsByDraw.getOrDefault(serial.draw(), NumberRanges.EMPTY).contains(serial.number());
+    }
+
+    public boolean cover(RunListing run) {
+        return cover(run.identity(), run.lifecycle().serial());
+    }
+
+    public boolean include(Tombstones others) {
+        return plus(others).equals(this);
+    }
+
+    public Tombstones plus(Tombstones more) {
+        SortedMap<Long, NumberRanges> serials = new TreeMap<>(serialsByDraw);
+        more.serialsByDraw.forEach((draw, ranges) -> serials.merge(draw, ranges, NumberRanges::plus));
+        Set<String> named = new HashSet<>(identities);
+        named.addAll(more.identities);
+        return new Tombstones(serials, named, numbers.plus(more.numbers));
+    }
+}

@@ -1,0 +1,116 @@
+package idem.cluster.ledger;
+
+import idem.engine.ports.BlobRef;
+import java.util.List;
+import idem.engine.run.Phase;
+import java.util.Random;
+import idem.engine.wire.RecordCodec;
+import idem.cluster.transport.RunSerial;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class DeletionsTest {
+    private static final long DRAW = 5;
+
+    private Ledger ledger = Ledger.EMPTY;
+
+    @Test
+    void neitherARunningRunNorAHeldOneGoes() {
+        submit("running", Phase.RUNNING);
+        submit("held", Phase.FINISHED);
+        apply(new Entry.Hold("held", "audit", 10), new Entry.Hold("held", "", 9));
+
+        apply(new Entry.Delete("running"), new Entry.Delete("held"), new Entry.Retain(1), new Entry.Age(0, 10), new Entry.Age(10, 20));
+        assertThat(identities()).containsExactly("running", "held");
+
+        apply(new Entry.Hold("held", "", 11), new Entry.Age(20, 21));
+        assertThat(identities()).containsExactly("running");
+    }
+
+    @Test
+    void theRuleCountsEachStretchOfTimeOnceAndOnlyWhileItIsOn() {
+        submit("run", Phase.FINISHED);
+        apply(new Entry.Age(0, 500), new Entry.Retain(100), new Entry.Age(0, 10), new Entry.Age(10, 109), new Entry.Age(10, 500));
+        assertThat(identities()).containsExactly("run");
+
+        apply(new Entry.Age(109, 110));
+        assertThat(identities()).isEmpty();
+    }
+
+    @Test
+    void neitherARecoveryNorARepeatedSubmissionBringsARunBack() {
+        submit("run", Phase.FINISHED);
+        RunListing onAnOldDisk = ledger.runs().getFirst().listing();
+        var ofAnEarlierBuild = new RunListing(2, "old", null, null, List.of(), List.of());
+        apply(new Entry.Restore(ofAnEarlierBuild), new Entry.Delete("run"), new Entry.Delete("old"));
+
+        submit("run", Phase.FINISHED);
+        var ofAnotherHistory = new RunListing(1, "other", null, null, List.of(), List.of(), Lifecycle.of(new RunSerial(DRAW + 1, 1)));
+        apply(new Entry.Restore(onAnOldDisk), new Entry.Restore(ofAnEarlierBuild), new Entry.Restore(ofAnotherHistory));
+
+        assertThat(identities()).containsExactly("other");
+    }
+
+    @Test
+    void aSharedBlobKeepsTheHoldersThatOnlyTheDeletedRunNamed() {
+        var own = new BlobRef("shared", 1, List.of(1));
+        submit("stays", Phase.FINISHED, own);
+        submit("goes", Phase.FINISHED, new BlobRef("shared", 1, List.of(2)));
+        apply(new Entry.Move("shared", List.of(3)), new Entry.Delete("goes"));
+        assertThat(ledger.locate(own).holders()).containsExactlyInAnyOrder(1, 2, 3);
+
+        apply(new Entry.Delete("stays"));
+        assertThat(ledger.moved()).isEmpty();
+    }
+
+    @Test
+    void aTwinGoesOnlyWithItsRun() {
+        submit("run", Checks.CONFIRM);
+        submit("twin", Checks.ofTwin("run"));
+
+        apply(new Entry.Delete("twin"));
+        assertThat(identities()).containsExactly("run", "twin");
+
+        apply(new Entry.Delete("run"));
+        assertThat(identities()).isEmpty();
+    }
+
+    @Test
+    void tenThousandRunsThatGoInAnyOrderLeaveOneRange() {
+        var random = new Random(1);
+        for (int run = 0; run < 10_000 || !ledger.runs().isEmpty(); run++) {
+            if (run < 10_000) {
+                submit("run " + run, Phase.FINISHED);
+            }
+            if (run >= 50) {
+                apply(new Entry.Delete(identities().get(random.nextInt(ledger.runs().size()))));
+                assertThat(ledger.runs()).hasSize(Math.min(50, 10_049 - run));
+            }
+        }
+
+        Tombstones tombstones = ledger.deletions().tombstones();
+        assertThat(tombstones.numbers().spans()).containsExactly(new NumberRanges.Span(1, 10_000));
+        assertThat(RecordCodec.of(Tombstones.class).encode(tombstones)).hasSizeLessThan(200);
+    }
+
+    private void submit(String identity, Phase phase, BlobRef... results) {
+        List<SavedResult> saved = Stream.of(results).map(blob -> new SavedResult(blob.sha256(), blob)).toList();
+        apply(new Entry.Submit(identity, Origin.UNKNOWN, RunState.stopped(phase, saved, null, ""), DRAW));
+    }
+
+    private void submit(String identity, Checks checks) {
+        BlobRef none = Origin.UNKNOWN.jar();
+        var origin = new Origin("p", none, "", none, "", "", 0, RunOptions.NONE.with(checks));
+        apply(new Entry.Submit(identity, origin, RunState.stopped(Phase.CANCELLED, List.of(), null, ""), DRAW));
+    }
+
+    private void apply(Entry... entries) {
+        Stream.of(entries).forEach(entry -> ledger = ledger.apply(entry));
+    }
+
+    private List<String> identities() {
+        return ledger.runs().stream().map(RunRecord::identity).toList();
+    }
+}

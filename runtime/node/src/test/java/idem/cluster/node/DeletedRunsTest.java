@@ -1,0 +1,96 @@
+package idem.cluster.node;
+
+import idem.cluster.transport.Address;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.recovery.DiskInventory;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.SavedResult;
+import idem.cluster.transport.Sha256;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Neither an old disk nor a recovery brings a deleted run back, or lifts a hold. */
+@Execution(ExecutionMode.CONCURRENT)
+class DeletedRunsTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void oneDiskThatKnowsOfADeletionAndAHoldOutweighsTwoBackups() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            LeavingDisksTest.squares(cluster);
+            List<SavedResult> shared = LeavingDisksTest.squares(cluster);
+            List<RunStatus> runs = cluster.client.status().runs();
+            List<Address> nodes = cluster.addresses();
+            cluster.kill(nodes);
+            List<Path> backups = List.of(cluster.backUp(nodes.get(0)), cluster.backUp(nodes.get(1)));
+            cluster.start(nodes);
+            cluster.awaitSettled(3);
+
+            cluster.client.hold(runs.get(1).identity(), "audit");
+            cluster.client.delete(runs.get(0).identity());
+            InProcessCluster.await(() -> ResultIndex.read(DataFolder.indexIn(cluster.data(nodes.get(2)))).anyMatch(run -> run.lifecycle().isHeld()));
+            cluster.kill(nodes);
+            cluster.restore(nodes.get(0), backups.get(0));
+            cluster.restore(nodes.get(1), backups.get(1));
+            cluster.start(nodes);
+            ClusterStatus recovered = recover(cluster);
+
+            assertThat(recovered.runs()).extracting(RunStatus::hold).containsExactly("audit");
+            assertThat(recovered.forgotten()).isEmpty();
+            assertThat(cluster.client.results(2).stream().map(cluster.client::fetch).map(Sha256::of))
+                    .containsExactlyInAnyOrderElementsOf(shared.stream().map(SavedResult::sha256).toList());
+        }
+    }
+
+    @Test
+    void theDisksKnowOfADeletionAndAHoldAsSoonAsTheClientDoes() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            LeavingDisksTest.squares(cluster);
+            List<RunStatus> runs = cluster.client.status().runs();
+            var disk = new DiskReader(cluster.data(cluster.addresses().getFirst()));
+            var findings = new DiskInventory();
+            findings.add(0, disk.contents());
+
+            cluster.client.hold(runs.get(1).identity(), "audit");
+            cluster.client.delete(runs.get(0).identity());
+            findings.add(1, disk.contents());
+
+            assertThat(findings.runs()).extracting(run -> run.listing().lifecycle().hold()).containsExactly("audit");
+        }
+    }
+
+    @Test
+    void aDiskThatARecoveryMissedRepeatsTheDeletionWhenItReturns() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            LeavingDisksTest.squares(cluster);
+            List<Address> nodes = cluster.addresses();
+            cluster.kill(nodes);
+            Path backup = cluster.backUp(nodes.getFirst());
+            cluster.start(nodes);
+            cluster.client.delete(cluster.awaitSettled(3).runs().getFirst().identity());
+            cluster.kill(nodes);
+            cluster.restore(nodes.getFirst(), backup);
+            cluster.start(nodes.subList(0, 1));
+            assertThat(recover(cluster).runs()).hasSize(1);
+
+            cluster.start(nodes.subList(1, 3));
+
+            cluster.awaitStatus(status -> status.runs().isEmpty() && status.forgotten().isEmpty());
+        }
+    }
+
+    private static ClusterStatus recover(InProcessCluster cluster) throws IOException, InterruptedException {
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            return recovery.carryOut(0).status();
+        }
+    }
+}
