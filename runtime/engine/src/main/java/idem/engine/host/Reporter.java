@@ -34,9 +34,6 @@ final class Reporter {
      */
     private static final long LEAST_QUIET_NS = 40_000_000;
 
-    /** A restored shard may bring seconds of tasks that the run is waiting for, and other nodes must soon help with those. */
-    private static final long FLOOD_NS = 1_000_000_000;
-
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
@@ -51,7 +48,7 @@ final class Reporter {
     private boolean reportedIdle;
     private boolean reportedCrowded;
     private long reportedUnguarded;
-    private long reportedLendableNs;
+    private boolean reportedCanLend;
     private int reportedAgreedIn;
     private int reportedEpoch;
     private long poll;
@@ -61,6 +58,8 @@ final class Reporter {
     private int gaps = 1;
     private long activity;
     private long activeNs;
+    private int borrowers = Direction.Borrowers.NONE.digest();
+    private double busyCores;
 
     Reporter(Network network, LongSupplier nanoClock, long backlogLimitBytes) {
         this.backlogLimitBytes = backlogLimitBytes;
@@ -78,6 +77,15 @@ final class Reporter {
 
         standing = next;
         collectFor(next.epoch());
+    }
+
+    void see(Direction.Borrowers named) {
+        borrowers = named.digest();
+    }
+
+    /** Returns the cores that the shards were last seen to use, apart from tasks that they could lend. */
+    double busyCores() {
+        return busyCores;
     }
 
     /** Notes a stored checkpoint, and says whether it is the last that the open epoch needs. */
@@ -114,29 +122,34 @@ final class Reporter {
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
-        boolean flooded = lendableNs(runners) > 2 * reportedLendableNs + FLOOD_NS;
+        // A restored shard may bring seconds of tasks that the run is waiting for, to a node that has never lent any.
+        boolean lacksBorrowers = !reportedCanLend && borrowers == Direction.Borrowers.NONE.digest() && canLend(runners);
         // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
         // report.
         boolean caughtUp = agreed && reportedEpoch == standing.epoch();
-        return caughtUp || flooded || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
+        return caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
     }
 
-    void report(Collection<ShardRunner> runners, long borrowedNs, boolean crowded, List<Integer> unreachable) {
+    void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         doubted = false;
 
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
         reportedCrowded = crowded;
-        reportedLendableNs = lendableNs(runners);
+        reportedCanLend = canLend(runners);
         reportedUnguarded = unguarded(runners);
-        gaps = Math.min(
-                gaps + 1, reportedIdle && borrowedNs == 0 ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
+        gaps = Math.min(gaps + 1, reportedIdle ? MOST_GAPS_BETWEEN_REPORTS : MOST_GAPS_WHILE_WORKING);
         Progress progress = statusesOf(runners).map(ShardStatus::progress).reduce(Progress.NONE, Progress::plus);
         List<ShardLoad> loads = runners.stream()
                 .map(runner -> runner.takeLoad(reportedNs))
                 .filter(Objects::nonNull)
                 .toList();
+        if (!loads.isEmpty()) {
+            busyCores = loads.stream()
+                    .mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs())
+                    .sum();
+        }
         List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
@@ -152,8 +165,8 @@ final class Reporter {
                         progress,
                         exposureOf(runners),
                         loads,
-                        reportedLendableNs,
-                        borrowedNs,
+                        reportedCanLend,
+                        borrowers,
                         agreement,
                         poll,
                         stored)
@@ -192,8 +205,8 @@ final class Reporter {
                 .orElse(ReplayAgreement.NONE);
     }
 
-    private static long lendableNs(Collection<ShardRunner> runners) {
-        return statusesOf(runners).mapToLong(ShardStatus::lendableNs).sum();
+    private static boolean canLend(Collection<ShardRunner> runners) {
+        return TaskBacklog.lendableNs(runners) > 0;
     }
 
     private static long unguarded(Collection<ShardRunner> runners) {

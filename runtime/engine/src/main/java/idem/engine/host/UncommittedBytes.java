@@ -24,7 +24,7 @@ final class UncommittedBytes {
     private static final int IMAGES_DIVISOR = 4;
 
     /** Logs may be spilled beyond this part of the limit. */
-    private static final int SPILL_DIVISOR = 8;
+    private static final int SPILL_DIVISOR = 16;
 
     /** What queues and images have lately taken fades by this part at each commit. */
     private static final int FADING_DIVISOR = 8;
@@ -55,6 +55,10 @@ final class UncommittedBytes {
     private volatile LongSupplier replayBytes = () -> 0;
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
+
+    /** The count of commits at which the last spill no longer shows that logs can go to the disk. */
+    private volatile long spillsUntil;
+
     private int committed;
     private volatile boolean ended;
 
@@ -151,11 +155,7 @@ final class UncommittedBytes {
     SpillDisk diskIfNeeded() {
         SpillDisk own = disk;
         long held = heldBytes();
-        if (own == null
-                || held <= limitBytes / SPILL_DIVISOR / node.count()
-                || !own.hasRoom()
-                || isReplayLarge()
-                || reservedBytes.get() > limitBytes) {
+        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !maySpillTo(own)) {
             return null;
         }
         // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from
@@ -166,11 +166,16 @@ final class UncommittedBytes {
     /** Says whether an epoch should commit soon for the sake of logs that are not in the heap. */
     boolean areLogsLong() {
         SpillDisk own = disk;
-        return own != null && (own.isHalfFull() || isReplayLarge());
+        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
     }
 
-    private boolean isReplayLarge() {
-        return replayBytes.getAsLong() > limitBytes / 2;
+    /** Hears that a shard had something to spill. */
+    void spilled() {
+        spillsUntil = commits + 2;
+    }
+
+    private boolean maySpillTo(SpillDisk own) {
+        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes;
     }
 
     void leave() {
@@ -211,7 +216,9 @@ final class UncommittedBytes {
     boolean isHalfFull() {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = roomBytes();
-        return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
+        SpillDisk own = disk;
+        boolean spills = own != null && commits < spillsUntil && own.isCached() && maySpillTo(own);
+        return heldBytes() > Math.min(limitBytes / 2, spills ? roomBytes : roomBytes - roomBytes / 4);
     }
 
     /** Says whether objects must wait for a commit. */
