@@ -83,7 +83,9 @@ class ScheduledRunsTest {
         assertThat(idem(1, "delete", 2).err()).contains("run 2 is held (the audit of 2026)");
         assertThat(idem(0, "delete", 1).out()).startsWith("deleted run 1");
         assertThat(idem(2, "results", 1).err()).contains("run 1 has been deleted");
-        assertThat(idem(0, "submit", "hello", "--key", "tonight").err()).contains("is run 3").doesNotContain("forgotten");
+        assertThat(idem(0, "submit", "hello", "--key", "tonight").err())
+                .contains("is run 3")
+                .doesNotContain("forgotten");
 
         assertThat(idem(0, "retention").out()).contains("kept until they are deleted");
         assertThat(idem(2, "retention", "6m").err()).contains("such as 90d");

@@ -1,21 +1,23 @@
 package idem.testkit.cluster;
 
-import idem.testkit.simulation.Campaign;
-import idem.cluster.transport.ClusterConfig;
-import idem.testkit.simulation.Conditions;
-import idem.testkit.simulation.Dice;
-import java.util.HashSet;
-import idem.testkit.simulation.Violation.Promise;
-import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
+import static idem.testkit.cluster.Scene.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunOptions;
-import java.util.Set;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.ClusterConfig;
+import idem.testkit.simulation.Campaign;
+import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Subject;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static idem.testkit.cluster.Scene.seconds;
 import idem.testkit.simulation.Verdict;
+import idem.testkit.simulation.Violation.Promise;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 /**
  * Runs come and go beside one that stays, and that shares their results, while random faults strike. The property
  * {@code idem.schedules} makes a longer search, and {@code idem.skip} names the first seed.
@@ -29,10 +31,14 @@ class DeletionSchedulesTest {
     void nothingIsLostAndNothingComesBack() {
         Subject subject = Periods.on(2, 10);
         Campaign campaign = Campaign.run(
-                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed)), Integer.getInteger("idem.skip", 0), SCHEDULES, THREADS);
+                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed)),
+                Integer.getInteger("idem.skip", 0),
+                SCHEDULES,
+                THREADS);
 
         assertThat(campaign.failures())
-                .withFailMessage(() -> campaign.describeFailure(seed -> "this test with -Didem.schedules=1 -Didem.skip=" + seed))
+                .withFailMessage(
+                        () -> campaign.describeFailure(seed -> "this test with -Didem.schedules=1 -Didem.skip=" + seed))
                 .isEmpty();
     }
 
@@ -42,23 +48,32 @@ class DeletionSchedulesTest {
         Client client = scene.simulation.client;
         World world = scene.world;
         client.submit("held", "", RunOptions.NONE, _ -> {});
-        scene.await("both ends", 60, () -> world.history.ledger().lastRun() == 2 && world.history.ledger().running().isEmpty());
+        scene.await(
+                "both ends",
+                60,
+                () -> world.history.ledger().lastRun() == 2
+                        && world.history.ledger().running().isEmpty());
         var _ = client.ask(new Request.Hold("held", "audit", 1), Reply.Done.class)
                 .thenCompose(_ -> client.ask(new Request.Retain(100_000), Reply.Done.class));
 
-        assertThat(scene.await("the deletion", 200, () -> world.history.run().isEmpty())).isBetween(100.0, 110.0);
+        assertThat(scene.await("the deletion", 200, () -> world.history.run().isEmpty()))
+                .isBetween(100.0, 110.0);
         scene.pass(1900);
         assertThat(client.results).isNotEmpty().allMatch(result -> world.copiesOf(result.sha256()) == 3);
 
         var _ = client.ask(new Request.Hold("held", "", 2), Reply.Done.class);
         scene.await("empty disks", 60, () -> world.servers.stream().allMatch(server -> server.disk.blobs.isEmpty()));
-        assertThat(world.servers).allMatch(server -> server.disk.readAll().records().size() == 1);
+        assertThat(world.servers)
+                .allMatch(server -> server.disk.readAll().records().size() == 1);
     }
 
     private static Verdict play(Subject subject, long seed) {
-        var simulation = new ClusterSimulation(subject, Conditions.draw(new Dice(seed)), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        var simulation =
+                new ClusterSimulation(subject, Conditions.draw(new Dice(seed)), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
         World world = simulation.world;
-        if (!simulation.start() || !simulation.await("no run began", seconds(200), () -> world.history.run().isPresent())) {
+        if (!simulation.start()
+                || !simulation.await(
+                        "no run began", seconds(200), () -> world.history.run().isPresent())) {
             return simulation.verdict();
         }
         var faults = new RandomFaults(world, simulation.client);
@@ -68,8 +83,15 @@ class DeletionSchedulesTest {
                 .forEach(run -> world.breach(Promise.P2).accept(run.identity() + " has come back")));
         visit(simulation, deleted);
         var _ = simulation.finish(() -> faults.areOver() && deleted.size() == VISITORS);
-        simulation.await("a disk did not forget the deleted runs", seconds(60), () -> world.servers.stream()
-                .allMatch(server -> new ResultIndex(server.disk).summary().known().keySet().equals(Set.of("only"))));
+        simulation.await(
+                "a disk did not forget the deleted runs",
+                seconds(60),
+                () -> world.servers.stream()
+                        .allMatch(server -> new ResultIndex(server.disk)
+                                .summary()
+                                .known()
+                                .keySet()
+                                .equals(Set.of("only"))));
         return simulation.verdict();
     }
 
@@ -78,16 +100,21 @@ class DeletionSchedulesTest {
         World world = simulation.world;
         Client client = simulation.client;
         String identity = "visitor " + deleted.size();
-        client.submit(identity, "", RunOptions.NONE, run -> world.timeline.after(world.dice.upTo(2 * world.conditions.faultGapNs()), () -> {
-            if (world.dice.oneIn(2)) {
-                var _ = client.ask(new Request.Cancel(run), Reply.class);
-            }
-            var _ = client.ask(new Request.Delete(identity), Reply.Done.class).thenRun(() -> {
-                deleted.add(identity);
-                if (deleted.size() < VISITORS) {
-                    visit(simulation, deleted);
-                }
-            });
-        }));
+        client.submit(
+                identity,
+                "",
+                RunOptions.NONE,
+                run -> world.timeline.after(world.dice.upTo(2 * world.conditions.faultGapNs()), () -> {
+                    if (world.dice.oneIn(2)) {
+                        var _ = client.ask(new Request.Cancel(run), Reply.class);
+                    }
+                    var _ = client.ask(new Request.Delete(identity), Reply.Done.class)
+                            .thenRun(() -> {
+                                deleted.add(identity);
+                                if (deleted.size() < VISITORS) {
+                                    visit(simulation, deleted);
+                                }
+                            });
+                }));
     }
 }

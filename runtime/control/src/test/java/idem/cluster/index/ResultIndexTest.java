@@ -1,9 +1,5 @@
 package idem.cluster.index;
 
-import idem.cluster.store.ResultLabel;
-import idem.cluster.transport.RunSerial;
-import java.util.stream.Stream;
-import idem.cluster.ledger.Tombstones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
@@ -12,6 +8,9 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
+import idem.cluster.store.ResultLabel;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -121,7 +121,8 @@ class ResultIndexTest {
 
     private static Tombstones tombstoneOfRun() {
         return Ledger.EMPTY
-                .apply(new Entry.Submit("run", Origin.UNKNOWN, RunState.stopped(Phase.CANCELLED, List.of(), null, ""), 5))
+                .apply(new Entry.Submit(
+                        "run", Origin.UNKNOWN, RunState.stopped(Phase.CANCELLED, List.of(), null, ""), 5))
                 .apply(new Entry.Delete("run"))
                 .deletions()
                 .tombstones();

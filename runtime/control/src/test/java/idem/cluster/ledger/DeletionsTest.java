@@ -1,16 +1,18 @@
 package idem.cluster.ledger;
 
-import idem.engine.ports.BlobRef;
-import java.util.List;
-import idem.engine.run.Phase;
-import java.util.Random;
-import idem.engine.wire.RecordCodec;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.transport.RunSerial;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class DeletionsTest {
     private static final long DRAW = 5;
 
@@ -22,7 +24,12 @@ class DeletionsTest {
         submit("held", Phase.FINISHED);
         apply(new Entry.Hold("held", "audit", 10), new Entry.Hold("held", "", 9));
 
-        apply(new Entry.Delete("running"), new Entry.Delete("held"), new Entry.Retain(1), new Entry.Age(0, 10), new Entry.Age(10, 20));
+        apply(
+                new Entry.Delete("running"),
+                new Entry.Delete("held"),
+                new Entry.Retain(1),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
         assertThat(identities()).containsExactly("running", "held");
 
         apply(new Entry.Hold("held", "", 11), new Entry.Age(20, 21));
@@ -32,7 +39,12 @@ class DeletionsTest {
     @Test
     void theRuleCountsEachStretchOfTimeOnceAndOnlyWhileItIsOn() {
         submit("run", Phase.FINISHED);
-        apply(new Entry.Age(0, 500), new Entry.Retain(100), new Entry.Age(0, 10), new Entry.Age(10, 109), new Entry.Age(10, 500));
+        apply(
+                new Entry.Age(0, 500),
+                new Entry.Retain(100),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 109),
+                new Entry.Age(10, 500));
         assertThat(identities()).containsExactly("run");
 
         apply(new Entry.Age(109, 110));
@@ -47,7 +59,8 @@ class DeletionsTest {
         apply(new Entry.Restore(ofAnEarlierBuild), new Entry.Delete("run"), new Entry.Delete("old"));
 
         submit("run", Phase.FINISHED);
-        var ofAnotherHistory = new RunListing(1, "other", null, null, List.of(), List.of(), Lifecycle.of(new RunSerial(DRAW + 1, 1)));
+        var ofAnotherHistory =
+                new RunListing(1, "other", null, null, List.of(), List.of(), Lifecycle.of(new RunSerial(DRAW + 1, 1)));
         apply(new Entry.Restore(onAnOldDisk), new Entry.Restore(ofAnEarlierBuild), new Entry.Restore(ofAnotherHistory));
 
         assertThat(identities()).containsExactly("other");
@@ -85,7 +98,8 @@ class DeletionsTest {
                 submit("run " + run, Phase.FINISHED);
             }
             if (run >= 50) {
-                apply(new Entry.Delete(identities().get(random.nextInt(ledger.runs().size()))));
+                apply(new Entry.Delete(
+                        identities().get(random.nextInt(ledger.runs().size()))));
                 assertThat(ledger.runs()).hasSize(Math.min(50, 10_049 - run));
             }
         }
@@ -96,7 +110,9 @@ class DeletionsTest {
     }
 
     private void submit(String identity, Phase phase, BlobRef... results) {
-        List<SavedResult> saved = Stream.of(results).map(blob -> new SavedResult(blob.sha256(), blob)).toList();
+        List<SavedResult> saved = Stream.of(results)
+                .map(blob -> new SavedResult(blob.sha256(), blob))
+                .toList();
         apply(new Entry.Submit(identity, Origin.UNKNOWN, RunState.stopped(phase, saved, null, ""), DRAW));
     }
 

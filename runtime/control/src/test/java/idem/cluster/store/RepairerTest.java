@@ -4,6 +4,7 @@ import static idem.cluster.store.Shelves.bytes;
 import static idem.cluster.store.Shelves.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
@@ -337,7 +338,7 @@ class RepairerTest {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(1))) {
             BlobRef result = shelves.store(0).forRun(1).putDurable(bytes(1)).get();
             BlobRef orphan = shelves.store(0).forRun(1).putDurable(bytes(2)).get();
-            shelves.store(0).identify(3, "forgotten");
+            shelves.store(0).identify(3, "forgotten", RunSerial.NONE);
             BlobRef forgotten =
                     shelves.store(0).forRun(3).putResult("name", bytes(5)).get();
             BlobRef ofEnded =

@@ -1,19 +1,21 @@
 package idem.cluster.node;
 
-import java.io.File;
-import java.nio.file.Files;
-import java.util.Locale;
-import java.util.stream.LongStream;
-import java.util.LongSummaryStatistics;
-import java.lang.management.ManagementFactory;
-import idem.cluster.ledger.NumberRanges;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.NumberRanges;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Measures what runs leave behind once they are deleted. The property {@code idem.runs} says how many come and go. */
 class ComingAndGoingTest {
     private static final int RUNS = Integer.getInteger("idem.runs", 20);
@@ -29,14 +31,24 @@ class ComingAndGoingTest {
             Path data = cluster.data(cluster.addresses().getFirst());
             File index = DataFolder.indexIn(data).toFile();
             for (int report = 1; report <= REPORTS; report++) {
-                long[] submissionsNs = LongStream.generate(() -> comeAndGo(cluster)).limit(RUNS / REPORTS).sorted().toArray();
-                InProcessCluster.await(() -> ResultIndex.read(index.toPath()).findAny().isEmpty() && index.length() < 500);
+                long[] submissionsNs = LongStream.generate(() -> comeAndGo(cluster))
+                        .limit(RUNS / REPORTS)
+                        .sorted()
+                        .toArray();
+                InProcessCluster.await(
+                        () -> ResultIndex.read(index.toPath()).findAny().isEmpty() && index.length() < 500);
                 System.gc();
-                LongSummaryStatistics files = filesUnder(data.toFile()).mapToLong(File::length).summaryStatistics();
-                    System.out.printf(Locale.ROOT, "%d runs: heap %d KiB, %d files of %d KiB, index %d bytes, median submission %.1f ms%n",
-                            report * RUNS / REPORTS,
-                            ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 10,
-                            files.getCount(), files.getSum() >> 10, index.length(), submissionsNs[submissionsNs.length / 2] / 1e6);
+                LongSummaryStatistics files =
+                        filesUnder(data.toFile()).mapToLong(File::length).summaryStatistics();
+                System.out.printf(
+                        Locale.ROOT,
+                        "%d runs: heap %d KiB, %d files of %d KiB, index %d bytes, median submission %.1f ms%n",
+                        report * RUNS / REPORTS,
+                        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 10,
+                        files.getCount(),
+                        files.getSum() >> 10,
+                        index.length(),
+                        submissionsNs[submissionsNs.length / 2] / 1e6);
             }
             assertThat(cluster.client.status().deleted().spans()).containsExactly(new NumberRanges.Span(1, RUNS));
         }

@@ -1,21 +1,23 @@
 package idem.cluster.node;
 
-import idem.cluster.transport.Address;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Sha256;
+import idem.engine.run.SavedResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import idem.cluster.recovery.Recovery;
-import idem.cluster.index.ResultIndex;
-import idem.cluster.protocol.RunStatus;
-import idem.engine.run.SavedResult;
-import idem.cluster.transport.Sha256;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Neither an old disk nor a recovery brings a deleted run back, or lifts a hold. */
 @Execution(ExecutionMode.CONCURRENT)
 class DeletedRunsTest {
@@ -36,7 +38,8 @@ class DeletedRunsTest {
 
             cluster.client.hold(runs.get(1).identity(), "audit");
             cluster.client.delete(runs.get(0).identity());
-            InProcessCluster.await(() -> ResultIndex.read(DataFolder.indexIn(cluster.data(nodes.get(2)))).anyMatch(run -> run.lifecycle().isHeld()));
+            InProcessCluster.await(() -> ResultIndex.read(DataFolder.indexIn(cluster.data(nodes.get(2))))
+                    .anyMatch(run -> run.lifecycle().isHeld()));
             cluster.kill(nodes);
             cluster.restore(nodes.get(0), backups.get(0));
             cluster.restore(nodes.get(1), backups.get(1));
@@ -45,8 +48,11 @@ class DeletedRunsTest {
 
             assertThat(recovered.runs()).extracting(RunStatus::hold).containsExactly("audit");
             assertThat(recovered.forgotten()).isEmpty();
-            assertThat(cluster.client.results(2).stream().map(cluster.client::fetch).map(Sha256::of))
-                    .containsExactlyInAnyOrderElementsOf(shared.stream().map(SavedResult::sha256).toList());
+            assertThat(cluster.client.results(2).stream()
+                            .map(cluster.client::fetch)
+                            .map(Sha256::of))
+                    .containsExactlyInAnyOrderElementsOf(
+                            shared.stream().map(SavedResult::sha256).toList());
         }
     }
 
@@ -64,7 +70,9 @@ class DeletedRunsTest {
             cluster.client.delete(runs.get(0).identity());
             findings.add(1, disk.contents());
 
-            assertThat(findings.runs()).extracting(run -> run.listing().lifecycle().hold()).containsExactly("audit");
+            assertThat(findings.runs())
+                    .extracting(run -> run.listing().lifecycle().hold())
+                    .containsExactly("audit");
         }
     }
 
@@ -84,7 +92,8 @@ class DeletedRunsTest {
 
             cluster.start(nodes.subList(1, 3));
 
-            cluster.awaitStatus(status -> status.runs().isEmpty() && status.forgotten().isEmpty());
+            cluster.awaitStatus(
+                    status -> status.runs().isEmpty() && status.forgotten().isEmpty());
         }
     }
 

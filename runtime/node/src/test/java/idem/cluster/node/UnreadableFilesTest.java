@@ -70,7 +70,8 @@ class UnreadableFilesTest {
             data.openIndex();
 
             List<String> damaged = new ArrayList<>();
-            assertThat(ResultIndex.read(DataFolder.indexIn(root), damaged::add)).isEmpty();
+            assertThat(ResultIndex.read(DataFolder.indexIn(root), _ -> {}, damaged::add))
+                    .isEmpty();
             assertThat(damaged).isEmpty();
         }
     }

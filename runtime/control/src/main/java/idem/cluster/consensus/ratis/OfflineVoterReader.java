@@ -97,11 +97,18 @@ public record OfflineVoterReader(
         RunListing listing = run.listing();
         long number = run.state().course().hasBegun() ? run.id() : RunListing.NO_NUMBER;
         if (run.state().phase() != Phase.FINISHED) {
-            return new RunListing(number, run.identity(), listing.origin(), null, List.of(), listing.results(), run.lifecycle());
+            return new RunListing(
+                    number, run.identity(), listing.origin(), null, List.of(), listing.results(), run.lifecycle());
         }
         RunListing.Stop stop = Objects.requireNonNull(listing.stop()).unconfirmed();
         return new RunListing(
-                number, run.identity(), listing.origin(), stop, listing.confirmed(), listing.unconfirmed(), run.lifecycle());
+                number,
+                run.identity(),
+                listing.origin(),
+                stop,
+                listing.confirmed(),
+                listing.unconfirmed(),
+                run.lifecycle());
     }
 
     /** A backup that was copied over the folder may have brought back an open segment, whose closed one comes first. */
