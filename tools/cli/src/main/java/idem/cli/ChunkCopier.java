@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.archive.DraftFile;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;

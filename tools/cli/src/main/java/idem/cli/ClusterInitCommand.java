@@ -1,9 +1,11 @@
 package idem.cli;
 
+import idem.cli.archive.ObjectStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,12 +54,28 @@ final class ClusterInitCommand extends Subcommand {
             description = "Make --confirm the default of submissions. Start some nodes with --twin.")
     private boolean confirm;
 
+    @Option(
+            names = "--archive",
+            paramLabel = "PLACE",
+            description =
+                    "A folder or s3://BUCKET/PREFIX. Clients archive runs there, and check the cluster's answers against it.")
+    private @Nullable String archive;
+
     @Override
     public Integer call() throws IOException {
         Path folder = cluster.folder();
         ClusterConfig config = Setup.attempt(() -> ClusterConfig.create(folder, founders(), tls, directUpTo));
         if (confirm) {
             ClusterConfig.confirmByDefault(folder);
+        }
+        if (archive != null) {
+            ClusterConfig.archiveIn(
+                    folder,
+                    ObjectStore.isS3(archive)
+                            ? archive
+                            : Files.createDirectories(Path.of(archive))
+                                    .toAbsolutePath()
+                                    .toString());
         }
         stdout().println("wrote " + folder + " (nodes: " + config.founders().size()
                 + (config.credentials() == null ? ", loopback only)" : ", mutual TLS)"));

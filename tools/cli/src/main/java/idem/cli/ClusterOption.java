@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cli.archive.ArchiveWitness;
+import idem.cli.archive.ObjectStore;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** {@code --cluster DIR}, the folder that says where a cluster is and lets its holder in. */
@@ -46,15 +49,23 @@ final class ClusterOption {
         return status;
     }
 
+    /** Returns the archive that the folder names, if any. */
+    Optional<ObjectStore> archive() throws IOException {
+        var _ = load();
+        return ClusterConfig.archiveOf(folder).map(place -> Setup.attempt(() -> ObjectStore.at(place)));
+    }
+
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
     ClusterClient connect(Duration patience) throws IOException, InterruptedException {
         ClusterConfig config = load();
+        Optional<ObjectStore> archive = archive();
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
             KnownNodes known = KnownNodes.forCommand(folder, config);
             client.alsoAsk(ConnectivityCheck.find(config, known.all()), known.all());
             client.whenLostAsk(known::allByNow);
             client.onStatus(known::learn);
+            archive.ifPresent(store -> client.consult(new ArchiveWitness(store, config)));
             // A command may be given a run's identity, so RunOption judges the name.
             client.leaveDoubtsToCaller();
             return client;

@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cli.archive.ArchiveWitness;
+import idem.cli.archive.ObjectStore;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -101,11 +104,13 @@ final class ClusterRecoverCommand extends Subcommand {
 
     private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
+        Optional<ObjectStore> archive = cluster.archive();
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
+        archive.ifPresent(store -> tell(new ArchiveWitness(store, config), status));
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()
@@ -147,6 +152,17 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    private void tell(ArchiveWitness witness, ClusterStatus status) {
+        try {
+            witness.recovered(status);
+        } catch (IOException e) {
+            Errors.warn(
+                    stderr(),
+                    "the archive does not know of this recovery, so recover again once it can be reached: "
+                            + Errors.describe(e));
+        }
     }
 
     /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */

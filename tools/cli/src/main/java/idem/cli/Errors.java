@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.api.InvalidInputException;
+import idem.cli.archive.StoreException;
 import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
 import idem.cli.report.Table;
@@ -113,7 +114,7 @@ final class Errors {
                     KeyTakenException _ -> CommandException.badUsage(String.valueOf(cause.getMessage()));
             case RunAbortedException aborted
             when aborted.getCause() instanceof UnreadableInputError unreadable -> explain(unreadable.asRefusal());
-            case ClusterException _, RunAbortedException _ ->
+            case ClusterException _, StoreException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));
             case FileSystemException failure ->
                 CommandException.runFailed("can't use " + failure.getFile() + " (" + FileTrouble.reason(failure) + ")");

@@ -47,6 +47,7 @@ public final class IdemCommand {
             VerifyCommand.class,
             SignCommand.class,
             CancelCommand.class,
+            ArchiveCommand.class,
             DeleteCommand.class,
             HoldCommand.class,
             RetentionCommand.class,

@@ -1,13 +1,17 @@
 package idem.cli;
 
+import idem.cli.archive.DraftFile;
+import idem.cli.archive.ObjectStore;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestText;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +31,11 @@ final class ManifestOption {
     private @Nullable Path named;
 
     private @Nullable Path destination;
+    private @Nullable RemoteOut remote;
+
+    void nameByDefault(Path file) {
+        named = Objects.requireNonNullElse(named, file);
+    }
 
     boolean isNamed() {
         return named != null;
@@ -34,9 +43,14 @@ final class ManifestOption {
 
     /** Readies the results' folder and the manifest's place, so that a bad one is found before the run and not after. */
     void prepare(@Nullable OutOption out) {
-        choosePlace(out);
+        if (named != null && ObjectStore.isS3(named.toString())) {
+            throw CommandException.badUsage(
+                    "--manifest takes a file on this machine; without it, the manifest goes beside --out");
+        }
+        choosePlace(out == null || out.isRemote() ? null : out);
         if (out != null) {
             out.prepare();
+            remote = out.remote().filter(_ -> named == null).orElse(null);
             Path beside = destination;
             if (named == null && beside != null && isPlainFile(beside)) {
                 // An earlier run's, which would pass for the record of these results if this run were interrupted.
@@ -88,10 +102,21 @@ final class ManifestOption {
 
     /** Writes the manifest, if {@link #prepare} found that one is wanted. */
     void save(Supplier<Manifest> manifest) {
+        saveText(() -> ManifestText.format(manifest.get()));
+    }
+
+    void saveText(Supplier<String> manifest) {
+        if (remote != null) {
+            try {
+                remote.putManifest(manifest.get());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
         if (destination == null) {
             return;
         }
-        String text = ManifestText.format(manifest.get());
+        String text = manifest.get();
         try {
             if (isPlainFile(destination)) {
                 DraftFile.replace(destination, text.getBytes(StandardCharsets.UTF_8));

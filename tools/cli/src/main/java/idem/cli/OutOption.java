@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cli.archive.DraftFile;
+import idem.cli.archive.ObjectStore;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,8 +33,14 @@ final class OutOption {
             names = "--out",
             required = true,
             paramLabel = "DIR",
-            description = "A folder for the results: new, empty, or with some of those of the same run.")
+            description =
+                    "A folder or s3://BUCKET/PREFIX for the results: new, empty, or with some of those of the same run.")
+    private Path place = Path.of("");
+
+    /** Where the files are written, once it has been prepared. */
     private Path folder = Path.of("");
+
+    private @Nullable RemoteOut remote;
 
     private final Map<String, SavedResult> saved = new HashMap<>();
     private final Set<String> written = ConcurrentHashMap.newKeySet();
@@ -55,6 +64,8 @@ final class OutOption {
 
     /** Creates the folder. One with any other file in it is refused, since that could pass for a result of this run. */
     void prepare() {
+        remote = isRemote() ? Setup.attempt(() -> new RemoteOut(place, saved)) : null;
+        folder = remote == null ? place : remote.folder();
         try {
             Files.createDirectories(folder);
             for (String name : filesUnder(foldersOf(saved.keySet()))) {
@@ -134,6 +145,9 @@ final class OutOption {
                         + folder + "; give each run a folder of its own");
             }
         }
+        if (remote != null) {
+            remote.upload();
+        }
     }
 
     int count() {
@@ -141,7 +155,20 @@ final class OutOption {
     }
 
     Path folder() {
-        return folder;
+        return place;
+    }
+
+    /** Names the place as it was typed. */
+    String describe() {
+        return place.toString().replaceFirst("^s3:/", "s3://");
+    }
+
+    boolean isRemote() {
+        return ObjectStore.isS3(place.toString());
+    }
+
+    Optional<RemoteOut> remote() {
+        return Optional.ofNullable(remote);
     }
 
     /** The name may come from a disk or a node that lies. */

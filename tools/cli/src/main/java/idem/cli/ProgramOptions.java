@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cli.archive.DownloadedInput;
+import idem.cli.archive.ObjectStore;
 import idem.cli.manifest.InputHasher;
 import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterClient;
@@ -62,7 +64,8 @@ final class ProgramOptions {
     @Option(
             names = "--input",
             paramLabel = "DIR",
-            description = "The folder of files that the program reads. For catloss, the default is size small, seed 1.")
+            description =
+                    "The folder of files that the program reads, or s3://BUCKET/PREFIX. For catloss, the default is size small, seed 1.")
     private @Nullable Path input;
 
     @Option(
@@ -130,11 +133,22 @@ final class ProgramOptions {
         chosenClass = entry == null ? "" : source.entryClass();
         var _ = source.passedCode().thenAccept(passedCode::complete);
         source.whenFileIsKept(keptFiles::add);
-        CheckedProgram checked = Verifier.check(source, settings.isEmpty() ? files() : overlay());
+        CheckedProgram checked = Verifier.check(source, inputAsSeen());
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(checked.warnings(), stderr());
         }
         return checked;
+    }
+
+    /** Returns the input with its settings, as the program sees it. */
+    RandomAccessInput inputAsSeen() {
+        return settings.isEmpty() ? files() : overlay();
+    }
+
+    /** Takes another program and input than were given. It must come first. */
+    void replaceWith(String otherProgram, Path otherInput) {
+        program = otherProgram;
+        input = otherInput;
     }
 
     /** Returns the jar's bytes, or none for an example. */
@@ -239,7 +253,10 @@ final class ProgramOptions {
 
     private RandomAccessInput input() {
         if (input != null) {
-            return new FolderInput(input);
+            String place = input.toString();
+            return ObjectStore.isS3(place)
+                    ? Setup.attempt(() -> new DownloadedInput(ObjectStore.at(place)))
+                    : new FolderInput(input);
         }
         return program.endsWith("catloss") ? new MemoryInput(Generator.inMemory(Size.SMALL, 1)) : MemoryInput.EMPTY;
     }

@@ -55,7 +55,7 @@ final class ReferenceCommand extends Subcommand {
         manifest.save(() -> new Manifest(null, candidate.provenance(), hashes.byName(), Account.of(outcome)));
         fast.reportIn(json);
         return new Summary(program.name(), outcome, hashes.byName().size(), 0, OptionalDouble.of(seconds))
-                .print(stderr(), json, out.folder().toString());
+                .print(stderr(), json, out.describe());
     }
 
     private Outcome run(Reference reference) {

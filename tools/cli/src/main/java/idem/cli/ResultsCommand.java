@@ -1,5 +1,9 @@
 package idem.cli;
 
+import idem.cli.archive.Archive;
+import idem.cli.archive.ArchivedRun;
+import idem.cli.archive.DamagedArchiveException;
+import idem.cli.archive.Transfers;
 import idem.cli.manifest.Manifest;
 import idem.cli.report.Ending;
 import idem.cli.report.ProgressLine;
@@ -63,8 +67,17 @@ final class ResultsCommand extends Subcommand {
                     + " folder stands for all of its nodes'.")
     private List<Path> data = new ArrayList<>();
 
+    @Option(
+            names = "--archive",
+            paramLabel = "PLACE",
+            description = "Ask no cluster, but read this archive: a folder, or s3://BUCKET/PREFIX.")
+    private @Nullable String archive;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (archive != null) {
+            return readFrom(ArchiveOption.open(archive));
+        }
         if (!data.isEmpty()) {
             return readFrom(new DataFolders(data));
         }
@@ -131,6 +144,39 @@ final class ResultsCommand extends Subcommand {
             return ExitCode.RUN_FAILED;
         }
         return exitCode;
+    }
+
+    private int readFrom(Archive source) throws IOException {
+        ArchivedRun found = run.find(source);
+        json.nameRun(found.run(), found.identity());
+        Archive.Contents contents = source.contentsOf(found);
+        if (out != null) {
+            out.mayHold(contents.results());
+        }
+        manifest.prepare(out);
+        Map<String, String> remarks = new HashMap<>();
+        contents.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
+        if (out != null) {
+            OutOption folder = out;
+            Transfers.map(contents.results().stream().filter(result -> !folder.has(result.name())), result -> {
+                        try {
+                            ChunkCopier.copy(result, source.chunksOf(found, result), folder);
+                            return Map.<String, String>of();
+                        } catch (DamagedArchiveException e) {
+                            Errors.warn(stderr(), String.valueOf(e.getMessage()));
+                            return Map.of(result.name(), ResultsReport.MISSING);
+                        }
+                    })
+                    .forEach(remarks::putAll);
+            out.finish();
+        }
+        String recorded = source.manifestOf(found);
+        manifest.saveText(() -> recorded);
+        return print(
+                new ResultsReport(
+                        found.run(), found.identity(), found.phase(), found.error(), contents.results(), remarks),
+                Optional.empty(),
+                "in the archive; restore them from another copy, or run the program again");
     }
 
     private int readFrom(DataFolders folders) throws IOException {
@@ -234,7 +280,7 @@ final class ResultsCommand extends Subcommand {
         Optional<Thrown> thrown = outcome.map(Outcome::thrown);
         thrown.flatMap(Thrown::describe).ifPresent(warning -> Errors.warn(stderr(), warning));
         json.print(
-                report.text() + (out == null ? "" : ", now in " + out.folder()),
+                report.text() + (out == null ? "" : ", now in " + out.describe()),
                 thrown.map(known -> Ending.withThrown(report.json(), known)).orElseGet(report::json));
         // A listing only reports, as status does. Whoever takes the results will go on to use them.
         Optional<String> shortfall =

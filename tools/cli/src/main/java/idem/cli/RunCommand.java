@@ -10,6 +10,7 @@ import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +30,9 @@ final class RunCommand extends Subcommand {
 
     @Mixin
     private ManifestOption manifest = new ManifestOption();
+
+    @Mixin
+    private ArchiveOption archive = new ArchiveOption();
 
     @Mixin
     private LocalOptions local = new LocalOptions();
@@ -56,6 +60,10 @@ final class RunCommand extends Subcommand {
             program.requireOutsideInput("--keep", keep);
         }
         manifest.prepare(out, program);
+        Optional<Archiver> archiver = archive.named();
+        if (archiver.isPresent()) {
+            archiver.get().addInput(program);
+        }
         try (var lastWords = new LastWords(stderr(), "interrupted before the run began");
                 LocalCluster cluster = Setup.attempt(() -> start(options, forTwins));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
@@ -67,9 +75,10 @@ final class RunCommand extends Subcommand {
             UUID identity = UUID.randomUUID();
             SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE.with(checks), stderr());
             json.nameRun(run.id(), run.identity());
+            archiver.ifPresent(run::archiveWith);
             cluster.keepFolder(true);
             lastWords.replace(
-                    "interrupted; the results in " + out.folder() + " may be incomplete; " + wayBack(cluster));
+                    "interrupted; the results in " + out.describe() + " may be incomplete; " + wayBack(cluster));
             submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
             if (checks.confirm()) {
                 TwinSubmitter.submitIfLacking(
@@ -84,7 +93,7 @@ final class RunCommand extends Subcommand {
             }
             printLog(client, identity);
             cluster.keepFolder(false);
-            return run.summary(end).print(stderr(), json, out.folder().toString());
+            return run.summary(end).print(stderr(), json, out.describe());
         }
     }
 

@@ -1,10 +1,13 @@
 package idem.cli;
 
+import idem.cli.archive.Archive;
+import idem.cli.archive.ArchivedRun;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -150,6 +153,24 @@ final class RunOption {
                 .filter(run -> latest.contains(run.listing().identity()))
                 .findAny()
                 .orElseThrow();
+    }
+
+    /** Several clusters may share an archive, and each counts from 1. */
+    ArchivedRun find(Archive archive) throws IOException {
+        List<ArchivedRun> named = name == null || name.matches("\\d+")
+                ? archive.runs().stream()
+                        .filter(run -> matches(run.run(), run.identity()))
+                        .toList()
+                : archive.find(name).stream().toList();
+        if (named.isEmpty()) {
+            throw CommandException.badUsage(archive.store() + " has no run" + (name == null ? "" : " " + name)
+                    + "; `idem runs --archive` lists those that it has");
+        }
+        if (name != null && named.size() > 1) {
+            throw CommandException.badUsage("more than one run has had the number " + name + "; name one of "
+                    + named.stream().map(ArchivedRun::identity).toList());
+        }
+        return named.getLast();
     }
 
     /** A twin is never taken for the latest run. */

@@ -1,22 +1,31 @@
 package idem.cli;
 
+import idem.cli.archive.Archive;
+import idem.cli.archive.ArchivedRun;
+import idem.cli.report.Json;
 import idem.cli.report.RunList;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code idem runs}. */
 @Command(name = "runs", description = "List the cluster's runs, a line each, the latest last.")
-final class RunsCommand extends ClientCommand {
+final class RunsCommand extends Subcommand {
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
     @Option(
             names = "--phase",
             paramLabel = "PHASE",
@@ -33,20 +42,40 @@ final class RunsCommand extends ClientCommand {
     @Option(names = "--run", paramLabel = "RUN", description = "Only the one with this number or identity.")
     private @Nullable String named;
 
-    @Override
-    Duration patience() {
-        return StatusCommand.PATIENCE;
-    }
+    @Option(
+            names = "--archive",
+            paramLabel = "PLACE",
+            description = "Ask no cluster, but list this archive: a folder, or s3://BUCKET/PREFIX.")
+    private @Nullable String archive;
 
     @Override
-    int call(ClusterClient client) throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         List<String> known = Stream.of(Phase.values()).map(StatusReport::word).toList();
         if (!known.containsAll(phases)) {
             throw CommandException.badUsage("--phase takes some of " + String.join(", ", known));
         }
-        var list =
-                new RunList(candidates(client).stream().filter(this::isWanted).toList());
-        json.print(list.text(), list.json());
+        if (archive != null) {
+            Archive source = ArchiveOption.open(archive);
+            List<ArchivedRun> all = named == null
+                    ? source.runs()
+                    : List.of(RunOption.naming(named).find(source));
+            List<ArchivedRun> runs = all.stream()
+                    .filter(run -> isWanted(run.phase(), run.name(), run.key()))
+                    .toList();
+            json.print(
+                    ArchivedRun.text(runs),
+                    new Json().put("runs", runs.stream().map(ArchivedRun::json).toList()));
+            return ExitCode.DONE;
+        }
+        try (ClusterClient client = cluster.connect(StatusCommand.PATIENCE)) {
+            var list = new RunList(candidates(client).stream()
+                    .filter(run -> isWanted(
+                            StatusReport.word(run.verdict()),
+                            run.origin().title(),
+                            run.origin().booking().key()))
+                    .toList());
+            json.print(list.text(), list.json());
+        }
         return ExitCode.DONE;
     }
 
@@ -58,9 +87,9 @@ final class RunsCommand extends ClientCommand {
         return List.of(run.find(cluster.checkedStatus(client, run, stderr())));
     }
 
-    private boolean isWanted(RunStatus run) {
-        return (phases.isEmpty() || phases.contains(StatusReport.word(run.verdict())))
-                && run.origin().title().contains(name)
-                && (key == null || run.origin().booking().hasKey(key));
+    private boolean isWanted(String phase, String title, String itsKey) {
+        return (phases.isEmpty() || phases.contains(phase))
+                && title.contains(name)
+                && (key == null || (!key.isEmpty() && key.equals(itsKey)));
     }
 }

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.archive.DraftFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -13,6 +13,7 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -39,6 +40,9 @@ final class SubmitCommand extends Subcommand {
 
     @Mixin
     private ManifestOption manifest = new ManifestOption();
+
+    @Mixin
+    private ArchiveOption archive = new ArchiveOption();
 
     @Mixin
     private BookingOptions options = new BookingOptions();
@@ -150,6 +154,10 @@ final class SubmitCommand extends Subcommand {
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
         submitted.passOverForgottenNumbers(client, stderr());
+        Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster) : Optional.empty();
+        if (archiver.isPresent()) {
+            archiver.get().addInput(program);
+        }
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
@@ -173,6 +181,7 @@ final class SubmitCommand extends Subcommand {
                 return ExitCode.DONE;
             }
             stderr().println(news);
+            archiver.ifPresent(run::archiveWith);
             return run.followAndReport(out, manifest, json, stderr());
         }
     }

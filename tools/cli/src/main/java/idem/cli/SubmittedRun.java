@@ -35,6 +35,7 @@ final class SubmittedRun {
     private final AtomicBoolean hasWarned = new AtomicBoolean();
     private long endNs;
     private @Nullable Duration timeout;
+    private @Nullable Archiver archiver;
     private volatile String news = "waiting for the cluster";
 
     /** How a run stopped. It has an outcome only if it went on to its end. */
@@ -74,6 +75,11 @@ final class SubmittedRun {
         timeout = time;
     }
 
+    /** Has {@link #follow} archive the run once it is over. */
+    void archiveWith(Archiver given) {
+        archiver = given;
+    }
+
     /** Follows the run through any outage, prints its summary, and returns the exit code. */
     int followAndReport(@Nullable OutOption out, ManifestOption manifest, JsonOption json, PrintWriter err)
             throws IOException {
@@ -83,8 +89,7 @@ final class SubmittedRun {
         });
         End end = follow(out, manifest, err);
         json.namePhase(StatusReport.word(end.status().verdict()));
-        return summary(end)
-                .print(err, json, out == null ? "the cluster" : out.folder().toString());
+        return summary(end).print(err, json, out == null ? "the cluster" : out.describe());
     }
 
     long id() {
@@ -136,6 +141,9 @@ final class SubmittedRun {
                 Manifest.checksOf(
                         status.origin(), status.error(), status.unconfirmed().isEmpty()),
                 outcome));
+        if (archiver != null) {
+            archiver.addFollowed(client, status, err);
+        }
         return new End(status, outcome);
     }
 

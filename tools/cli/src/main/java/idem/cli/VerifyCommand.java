@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cli.archive.Archive;
+import idem.cli.archive.ArchivedRun;
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
 import idem.cli.manifest.Hashes;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -75,12 +78,33 @@ final class VerifyCommand extends Subcommand {
             description = "Exit with 1 unless the manifest is signed by this Ed25519 public key.")
     private @Nullable Path signer;
 
+    @Option(
+            names = "--archive",
+            paramLabel = "PLACE",
+            description =
+                    "Take everything from this archive, a folder or s3://BUCKET/PREFIX. PROGRAM is then the number or identity of a run there.")
+    private @Nullable String archive;
+
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
+        if (archive == null) {
+            return verify();
+        }
+        Archive source = ArchiveOption.open(archive);
+        ArchivedRun run = RunOption.naming(program.name()).find(source);
+        try (var scratch = new ScratchFolder()) {
+            program.replaceWith(source.copy(run, scratch.path()), scratch.path().resolve("input"));
+            results = Objects.requireNonNullElse(results, scratch.path().resolve("results"));
+            manifest.nameByDefault(scratch.path().resolve("results.manifest"));
+            return verify();
+        }
+    }
+
+    private int verify() {
         LoadedManifest file = manifest.load(results);
         Manifest recorded = file.manifest();
         if (!checkSignature(file)) {

@@ -27,6 +27,9 @@ final class WaitCommand extends ClientCommand {
     @Mixin
     private ManifestOption manifest = new ManifestOption();
 
+    @Mixin
+    private ArchiveOption archive = new ArchiveOption();
+
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
@@ -52,6 +55,7 @@ final class WaitCommand extends ClientCommand {
         }
         manifest.prepare(out);
         SubmittedRun waited = SubmittedRun.found(client, found);
+        archive.orThatOf(cluster).ifPresent(waited::archiveWith);
         if (timeoutS != null) {
             waited.giveUpAfter(Duration.ofSeconds(timeoutS));
         }

@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.ClusterStatus;
@@ -113,6 +114,8 @@ class SubmissionLogTest {
                 List.of(),
                 List.of(),
                 NumberRanges.EMPTY,
+                0,
+                LeaderHistory.EMPTY,
                 0);
     }
 }

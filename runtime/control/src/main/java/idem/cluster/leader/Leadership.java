@@ -326,6 +326,8 @@ public final class Leadership implements BlobCatalogue {
                         .filter(run -> ledger.runWithIdentity(run).isPresent())
                         .toList(),
                 ledger.deletions().tombstones().numbers(),
-                ledger.deletions().rule().keepMs()));
+                ledger.deletions().rule().keepMs(),
+                ledger.roster().lineage(),
+                ledger.version()));
     }
 }

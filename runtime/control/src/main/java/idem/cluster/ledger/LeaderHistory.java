@@ -18,7 +18,7 @@ public record LeaderHistory(
         @Tag(1) List<Reign> reigns,
         @Tag(2) Point recovered,
         @Tag(3) @Nullable Address forkedAt) {
-    static final LeaderHistory EMPTY = new LeaderHistory(List.of(), Point.START, null);
+    public static final LeaderHistory EMPTY = new LeaderHistory(List.of(), Point.START, null);
 
     /**
      * One leader's entries.

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.transport.Address;
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  * @param deleted the numbers of the runs that have been
  * @param keepMs see {@link idem.cluster.ledger.RetentionRule#keepMs}
+ * @param version of the ledger
  */
 public record ClusterStatus(
         ClusterGeneration era,
@@ -32,7 +34,9 @@ public record ClusterStatus(
         List<Forgotten> forgottenRuns,
         List<String> behind,
         NumberRanges deleted,
-        long keepMs) {
+        long keepMs,
+        LeaderHistory lineage,
+        long version) {
     /** A run as a disk knows it. Another may have been given its number since. */
     public record Forgotten(long number, String identity) {
         /** Says why a name that fits this run can't be taken to mean one of the cluster's. */

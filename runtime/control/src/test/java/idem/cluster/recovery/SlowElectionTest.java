@@ -2,6 +2,7 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -68,6 +69,8 @@ class SlowElectionTest {
                         List.of(),
                         List.of(),
                         NumberRanges.EMPTY,
+                        0,
+                        LeaderHistory.EMPTY,
                         0));
             default -> new Reply.Done();
         };

@@ -128,6 +128,11 @@ public final class ClusterClient implements AutoCloseable {
         line.whenLostAsk(hints);
     }
 
+    /** From now on, believes only what a witness vouches for. One that can't be reached counts as an outage. */
+    public void consult(Witness witness) {
+        line.consult(witness);
+    }
+
     /** Tells a listener of every status that this client gets. */
     public void onStatus(Consumer<ClusterStatus> listener) {
         line.onStatus(listener);

@@ -12,6 +12,8 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
+import idem.engine.run.Phase;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +47,7 @@ final class LeaderClient {
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private volatile @Nullable Leader leader;
+    private volatile @Nullable Witness witness;
     private volatile Consumer<String> onOverdue = why -> {
         throw new ClusterException(why);
     };
@@ -74,8 +77,12 @@ final class LeaderClient {
         search.alsoAsk(nodes);
     }
 
+    void consult(Witness outside) {
+        witness = outside;
+    }
+
     ClusterStatus status() {
-        ClusterStatus status = ask(new Request.Status(), Reply.Status.class).status();
+        ClusterStatus status = vouchedStatus();
         learn(status);
         voters = status.voters();
         search.votersAre(status.voters());
@@ -114,6 +121,38 @@ final class LeaderClient {
 
     /** Returns the expected reply or a refusal, so it throws only if it is unknown what became of the request. */
     Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
+        Reply reply = awaitAnswer(request, expected);
+        if (witness != null && isNews(reply)) {
+            status();
+        }
+        return reply;
+    }
+
+    /** Says whether a user may act on a reply, which must then never be taken back. */
+    private static boolean isNews(Reply reply) {
+        return switch (reply) {
+            case Reply.Watched watched ->
+                !watched.results().isEmpty() || watched.status().phase() != Phase.RUNNING;
+            case Reply.Submitted _, Reply.Done _ -> true;
+            default -> false;
+        };
+    }
+
+    private ClusterStatus vouchedStatus() {
+        Supplier<ClusterStatus> ask =
+                () -> ask(new Request.Status(), Reply.Status.class).status();
+        Witness outside = witness;
+        while (true) {
+            try {
+                return outside == null ? ask.get() : outside.vouchFor(ask);
+            } catch (IOException e) {
+                overdue("the cluster's answers can't be checked against its archive: " + e.getMessage());
+                pause(Timeouts.SLOW_ANSWER);
+            }
+        }
+    }
+
+    private Reply awaitAnswer(Request.ForLeader request, Class<? extends Reply> expected) {
         AwakeDeadline deadline = new AwakeDeadline(patience);
         Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
         AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);

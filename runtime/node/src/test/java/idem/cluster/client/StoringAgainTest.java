@@ -7,6 +7,7 @@ import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
@@ -114,6 +115,8 @@ class StoringAgainTest {
                         List.of(),
                         List.of(),
                         NumberRanges.EMPTY,
+                        0,
+                        LeaderHistory.EMPTY,
                         0));
             case Request.Submit submit -> {
                 if (recorded) {

@@ -1,11 +1,13 @@
 package idem.cluster.transport;
 
+import idem.cluster.overlay.Grid;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -107,11 +109,24 @@ public record ClusterConfig(
     }
 
     public static boolean confirmsByDefault(Path folder) throws IOException {
+        return !property(folder, "confirm").orElse("false").equals("false");
+    }
+
+    /** Notes the archive that this folder's clients use. */
+    public static void archiveIn(Path folder, String place) throws IOException {
+        append(folder, "archive=" + place.replace("\\", "\\\\"));
+    }
+
+    public static Optional<String> archiveOf(Path folder) throws IOException {
+        return property(folder, "archive").filter(place -> !place.isEmpty());
+    }
+
+    private static Optional<String> property(Path folder, String key) throws IOException {
         Properties values = new Properties();
         try (Reader reader = Files.newBufferedReader(folder.resolve(FILE))) {
             values.load(reader);
         }
-        return !values.getProperty("confirm", "false").strip().equals("false");
+        return Optional.ofNullable(values.getProperty(key)).map(String::strip);
     }
 
     public static boolean existsIn(Path folder) {

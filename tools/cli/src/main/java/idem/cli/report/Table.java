@@ -12,7 +12,7 @@ public final class Table {
     private final List<String> headings;
     private final List<List<String>> rows = new ArrayList<>();
 
-    Table(String... headings) {
+    public Table(String... headings) {
         this.headings = List.of(headings);
     }
 
@@ -21,18 +21,18 @@ public final class Table {
         return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
     }
 
-    static String text(List<String> lines) {
+    public static String text(List<String> lines) {
         return lines.stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator()));
     }
 
-    void add(String... cells) {
+    public void add(String... cells) {
         rows.add(Stream.of(cells)
                 .map(cell -> cell.length() > WIDEST_CELL ? cell.substring(0, WIDEST_CELL - 3) + "..." : cell)
                 .toList());
     }
 
     /** Returns a blank line, the headings and the first {@code most} rows; or nothing, if there are no rows. */
-    List<String> lines(int most) {
+    public List<String> lines(int most) {
         if (rows.isEmpty()) {
             return List.of();
         }

@@ -1,4 +1,4 @@
-package idem.cli;
+package idem.cli.archive;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import idem.verifier.input.FileContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +24,7 @@ import java.util.UUID;
  * A file that gets its name only once it is whole and synced, wherever the process ends. Until then it has one that begins with a dot.
  * The name outlives a power cut once {@link #syncFolder} has returned.
  */
-final class DraftFile implements AutoCloseable {
+public final class DraftFile implements AutoCloseable {
     private static final String PREFIX = ".idem-";
     private static final String SUFFIX = ".part";
 
@@ -44,14 +45,14 @@ final class DraftFile implements AutoCloseable {
     }
 
     /** Begins a draft that goes when it is closed, or when the process exits. */
-    static DraftFile in(Path folder) throws IOException {
+    public static DraftFile in(Path folder) throws IOException {
         Path path = folder.resolve(PREFIX + UUID.randomUUID() + SUFFIX);
         path.toFile().deleteOnExit();
         return new DraftFile(path, FileChannel.open(path, CREATE_NEW, WRITE), false);
     }
 
     /** Opens a draft that stays until it has been given its name, with whatever an earlier process wrote under the same key. */
-    static DraftFile resumable(Path folder, String key) throws IOException {
+    public static DraftFile resumable(Path folder, String key) throws IOException {
         Path path = folder.resolve(PREFIX + key + SUFFIX);
         FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
         if (channel.tryLock() == null) {
@@ -62,10 +63,17 @@ final class DraftFile implements AutoCloseable {
     }
 
     /** Gives a file new content, whole or not at all. */
-    static void replace(Path file, byte[] content) throws IOException {
+    public static void replace(Path file, byte[] content) throws IOException {
+        replace(file, FileContent.of(content));
+    }
+
+    /** Does the same for content of any size. */
+    public static void replace(Path file, FileContent content) throws IOException {
         Path folder = file.resolveSibling(".");
         try (var draft = in(folder)) {
-            draft.write(content);
+            for (long done = 0; done < content.size(); done += PIECE_BYTES) {
+                draft.write(content.read(done, (int) Math.min(PIECE_BYTES, content.size() - done)));
+            }
             draft.sync();
             Files.move(draft.path, file, StandardCopyOption.ATOMIC_MOVE);
         }
@@ -73,12 +81,12 @@ final class DraftFile implements AutoCloseable {
     }
 
     /** Says whether a file's name is that of a draft, such as a process that was killed may have left. */
-    static boolean isDraft(String name) {
+    public static boolean isDraft(String name) {
         return name.startsWith(PREFIX) && name.endsWith(SUFFIX);
     }
 
     /** Syncs the names in a folder. One that may be written but not read can't be opened for that. */
-    static void syncFolder(Path folder) throws IOException {
+    public static void syncFolder(Path folder) throws IOException {
         if (Files.isReadable(folder)) {
             try (FileChannel channel = FileChannel.open(folder)) {
                 channel.force(true);
@@ -87,17 +95,17 @@ final class DraftFile implements AutoCloseable {
     }
 
     /** Reads the next bytes that an earlier process left, or as many as there are. */
-    byte[] read(int length) throws IOException {
+    public byte[] read(int length) throws IOException {
         return Channels.newInputStream(channel).readNBytes(length);
     }
 
     /** Drops all that follows a position, and writes on from there. */
-    void keepOnly(long length) throws IOException {
+    public void keepOnly(long length) throws IOException {
         flush();
         channel.truncate(length).position(length);
     }
 
-    void write(byte[] content) throws IOException {
+    public void write(byte[] content) throws IOException {
         if (content.length > MOST_UNWRITTEN_BYTES - unwritten.size()) {
             flush();
             writeThrough(content);
@@ -107,12 +115,12 @@ final class DraftFile implements AutoCloseable {
     }
 
     /** Gives up its file descriptor until that is next needed. A resumable draft would lose its lock. */
-    void rest() throws IOException {
+    public void rest() throws IOException {
         channel.close();
     }
 
     /** Fails if the name is taken, also by one that this file system does not tell from it. */
-    void name(Path file) throws IOException {
+    public void name(Path file) throws IOException {
         sync();
         outlivesClose = false;
         try {

@@ -1,0 +1,16 @@
+package idem.cluster.client;
+
+import idem.cluster.protocol.ClusterStatus;
+import java.io.IOException;
+import java.util.function.Supplier;
+
+/** Something outside a cluster that remembers how far its history has got, and so can tell when all its machines have gone back. */
+public interface Witness {
+    /**
+     * Returns the status that {@code ask} gets, once that is remembered.
+     *
+     * @throws ClusterException if it is stale
+     * @throws IOException if the witness can't be reached
+     */
+    ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException;
+}

@@ -1,0 +1,63 @@
+package idem.cli;
+
+import idem.cli.report.Json;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code idem archive}. */
+@Command(name = "archive", description = "Copy the runs that are over to an archive, unless it has them.")
+final class ArchiveCommand extends ClientCommand {
+    @Parameters(arity = "0..1", paramLabel = "RUN", description = "A run's number or identity (default: all).")
+    private @Nullable String name;
+
+    @Mixin
+    private ArchiveOption archive = new ArchiveOption();
+
+    @Override
+    int call(ClusterClient client) throws IOException {
+        Archiver archiver = archive.orThatOf(cluster)
+                .orElseThrow(() -> CommandException.badUsage("this cluster has no archive; name one with --archive"));
+        List<RunStatus> runs = chosen(client);
+        List<Long> added = new ArrayList<>();
+        List<Long> failed = new ArrayList<>();
+        for (RunStatus run : runs) {
+            try {
+                if (archiver.add(client, run, stderr())) {
+                    added.add(run.id());
+                }
+            } catch (CommandException e) {
+                // A run with a lost result must not keep all later ones out.
+                Errors.say(stderr(), "run " + run.id() + " is not archived: " + e.getMessage());
+                failed.add(run.id());
+            }
+        }
+        json.print(
+                "runs added to " + archiver.archive().store() + ": " + added.size() + "; there already: "
+                        + (runs.size() - added.size() - failed.size()),
+                new Json().put("added", added).put("failed", failed));
+        return failed.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+
+    private List<RunStatus> chosen(ClusterClient client) throws IOException {
+        if (name == null) {
+            return cluster.warnOfForgotten(client, stderr()).runs().stream()
+                    .filter(run -> run.phase() != Phase.RUNNING
+                            && !run.origin().checks().isTwin())
+                    .toList();
+        }
+        RunOption run = RunOption.naming(name);
+        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        if (found.phase() == Phase.RUNNING) {
+            throw CommandException.notOver("run " + found.id() + " is not over; `idem wait` archives it when it is");
+        }
+        return List.of(found);
+    }
+}

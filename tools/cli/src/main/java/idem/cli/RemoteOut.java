@@ -1,0 +1,71 @@
+package idem.cli;
+
+import idem.cli.archive.ObjectStore;
+import idem.cli.archive.Transfers;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import idem.verifier.FolderInput;
+import idem.verifier.program.WiredPublisher;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Stands behind {@code --out s3://BUCKET/PREFIX}. Results gather in a temporary folder, and are uploaded when all are there. */
+final class RemoteOut {
+    private static final int PARTS_OF_A_BUCKETS_PATH = 2;
+
+    private final ObjectStore parent;
+    private final String name;
+    private final ScratchFolder scratch;
+
+    /** Refuses a prefix that has anything but some of the {@code saved} results. */
+    RemoteOut(Path place, Map<String, SavedResult> saved) throws IOException {
+        if (place.getNameCount() <= PARTS_OF_A_BUCKETS_PATH) {
+            throw CommandException.badUsage("--out needs a prefix within the bucket, as in s3://BUCKET/results");
+        }
+        parent = ObjectStore.at(String.valueOf(place.getParent()));
+        name = String.valueOf(place.getFileName());
+        for (ObjectStore.Item item : parent.list(name + "/")) {
+            SavedResult result = saved.get(item.key().substring(name.length() + 1));
+            if (result == null || !holds(item, result)) {
+                throw CommandException.badUsage(parent + "/" + item.key()
+                        + " is not a result of this run; remove it, or give --out a new prefix");
+            }
+        }
+        scratch = new ScratchFolder();
+    }
+
+    Path folder() {
+        return scratch.path();
+    }
+
+    void upload() throws IOException {
+        try (scratch) {
+            var results = new FolderInput(scratch.path());
+            Transfers.upload(
+                    results.files().stream()
+                            .filter(WiredPublisher::isResultName)
+                            .collect(Collectors.toMap(file -> name + "/" + file, results::open)),
+                    parent);
+        }
+    }
+
+    void putManifest(String text) throws IOException {
+        parent.put(name + ".manifest", text);
+    }
+
+    private boolean holds(ObjectStore.Item item, SavedResult result) throws IOException {
+        long position = 0;
+        for (BlobRef chunk : result.chunks()) {
+            if (item.size() != result.size()
+                    || !Sha256.of(parent.read(item.key(), position, chunk.size()))
+                            .equals(chunk.sha256())) {
+                return false;
+            }
+            position += chunk.size();
+        }
+        return true;
+    }
+}

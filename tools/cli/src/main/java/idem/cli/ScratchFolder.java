@@ -1,0 +1,37 @@
+package idem.cli;
+
+import idem.cluster.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A temporary folder that goes when it is closed, or when the process exits. */
+final class ScratchFolder implements AutoCloseable {
+    private final Path path;
+    private final Thread atExit;
+
+    ScratchFolder() throws IOException {
+        path = Files.createTempDirectory("idem-");
+        atExit = new Thread(this::delete);
+        Runtime.getRuntime().addShutdownHook(atExit);
+    }
+
+    Path path() {
+        return path;
+    }
+
+    @Override
+    public void close() {
+        delete();
+        Runtime.getRuntime().removeShutdownHook(atExit);
+    }
+
+    private void delete() {
+        try {
+            Folders.delete(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

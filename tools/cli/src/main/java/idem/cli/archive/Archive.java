@@ -1,0 +1,258 @@
+package idem.cli.archive;
+
+import com.google.gson.Gson;
+import idem.cli.manifest.Manifest;
+import idem.cli.manifest.ManifestText;
+import idem.cli.manifest.Provenance;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Runs that are over, as plain files. Several clusters may share one, and nothing in it is ever deleted.
+ *
+ * <pre>
+ * index/IDENTITY.json              an {@link ArchivedRun}; it is written last, and only then does the run count as archived
+ * runs/IDENTITY/results/NAME
+ * runs/IDENTITY/results.manifest
+ * runs/IDENTITY/results.json       the results in the order saved, with their chunks, by which a download is checked and resumed
+ * programs/SHA256.jar
+ * inputs/SHA256                    a file of any run's input
+ * </pre>
+ */
+public record Archive(ObjectStore store) {
+    private static final String INDEX = "index/";
+    private static final String JSON = ".json";
+
+    /** As with an {@link ArchivedRun}, the names of these fields are stored. */
+    private record Listed(String name, String sha256, boolean unconfirmed, List<Chunk> chunks) {
+        static Listed of(SavedResult result, boolean unconfirmed) {
+            return new Listed(
+                    result.name(),
+                    result.sha256(),
+                    unconfirmed,
+                    result.chunks().stream()
+                            .map(chunk -> new Chunk(chunk.sha256(), chunk.size()))
+                            .toList());
+        }
+
+        SavedResult asResult() {
+            return SavedResult.of(
+                    name,
+                    sha256,
+                    chunks.stream()
+                            .map(chunk -> new BlobRef(chunk.sha256, chunk.bytes, List.of()))
+                            .toList());
+        }
+    }
+
+    private record Chunk(String sha256, int bytes) {}
+
+    /** A run's results, and the names of those that a recovery found with no proof that they had been saved. */
+    public record Contents(List<SavedResult> results, Set<String> unconfirmed) {}
+
+    /** Adds those of an input's files that the archive lacks. */
+    public void addInput(Map<String, String> hashesByName, RandomAccessInput input) throws IOException {
+        // A look for one object can't tell a missing bucket, and there may be none to look for.
+        var _ = store.list("inputs/none/");
+        Map<String, FileContent> lacking = new TreeMap<>();
+        hashesByName.forEach((name, sha256) -> lacking.put(inputKey(sha256), input.open(name)));
+        Transfers.map(lacking.keySet().stream(), store::find).stream()
+                .flatMap(Optional::stream)
+                .forEach(found ->
+                        lacking.computeIfPresent(found.key(), (_, file) -> file.size() == found.size() ? null : file));
+        Transfers.upload(lacking, store);
+    }
+
+    /** Lists the names of those of an input's files that the archive lacks. */
+    public List<String> lackingInput(Map<String, String> hashesByName) throws IOException {
+        return Transfers.map(
+                        hashesByName.entrySet().stream(),
+                        file -> store.find(inputKey(file.getValue())).isPresent()
+                                ? List.<String>of()
+                                : List.of(file.getKey()))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Adds a run, whose {@code jar} is empty if it has none. The bytes of its results come from {@code source}. */
+    public void add(ArchivedRun run, Contents contents, RandomAccessInput source, Manifest manifest, byte[] jar)
+            throws IOException {
+        if (find(run.identity()).isPresent()) {
+            requireOnlyAdditions(run, manifest);
+        }
+        Map<String, FileContent> files = new TreeMap<>();
+        contents.results().forEach(result -> files.put(resultKey(run, result.name()), source.open(result.name())));
+        if (jar.length > 0 && store.find(programKey(Sha256.of(jar))).isEmpty()) {
+            files.put(programKey(Sha256.of(jar)), FileContent.of(jar));
+        }
+        Transfers.upload(files, store);
+        List<Listed> listed = contents.results().stream()
+                .map(result -> Listed.of(result, contents.unconfirmed().contains(result.name())))
+                .toList();
+        store.put(resultsKey(run) + JSON, new Gson().toJson(listed) + "\n");
+        store.put(manifestKey(run), ManifestText.format(manifest));
+        store.put(INDEX + run.identity() + JSON, run.json() + "\n");
+    }
+
+    /** Lists the runs in the order of their submission. */
+    public List<ArchivedRun> runs() throws IOException {
+        return Transfers.map(
+                        store.list(INDEX).stream().filter(item -> item.key().endsWith(JSON)),
+                        item -> parse(item, ArchivedRun.class))
+                .stream()
+                .sorted(Comparator.comparing(ArchivedRun::submitted).thenComparingLong(ArchivedRun::run))
+                .toList();
+    }
+
+    public Optional<ArchivedRun> find(String identity) throws IOException {
+        if (!identity.matches("[\\w-]+")) {
+            throw new StoreException("'" + identity + "' is neither the number nor the identity of a run");
+        }
+        Optional<ObjectStore.Item> entry = store.find(INDEX + identity + JSON);
+        return entry.isEmpty() ? Optional.empty() : Optional.of(parse(entry.get(), ArchivedRun.class));
+    }
+
+    public String manifestOf(ArchivedRun run) throws IOException {
+        return textOf(require(manifestKey(run)));
+    }
+
+    public Contents contentsOf(ArchivedRun run) throws IOException {
+        List<Listed> listed = List.of(parse(require(resultsKey(run) + JSON), Listed[].class));
+        return new Contents(
+                listed.stream().map(Listed::asResult).toList(),
+                listed.stream().filter(Listed::unconfirmed).map(Listed::name).collect(Collectors.toSet()));
+    }
+
+    /** Returns what reads a result's chunks, and checks their hashes. Both may throw {@link DamagedArchiveException}. */
+    public Function<BlobRef, byte[]> chunksOf(ArchivedRun run, SavedResult result) throws IOException {
+        Map<BlobRef, Long> positions = new HashMap<>();
+        long position = 0;
+        for (BlobRef chunk : result.chunks()) {
+            positions.put(chunk, position);
+            position += chunk.size();
+        }
+        String key = resultKey(run, result.name());
+        if (store.find(key).filter(item -> item.size() == result.size()).isEmpty()) {
+            throw new DamagedArchiveException(store + "/" + key + " is missing, or has another size");
+        }
+        return chunk -> {
+            try {
+                byte[] bytes = store.read(key, Objects.requireNonNull(positions.get(chunk)), chunk.size());
+                if (!Sha256.of(bytes).equals(chunk.sha256())) {
+                    throw new DamagedArchiveException(store + "/" + key + " has been altered");
+                }
+                return bytes;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
+    /**
+     * Copies all that there is of a run into a folder, unchecked: {@code input}, {@code results} and {@code results.manifest}. Returns its
+     * program as a command takes it, which is the path of a jar there, or the name of an example.
+     */
+    public String copy(ArchivedRun run, Path folder) throws IOException {
+        Path manifest = download(require(manifestKey(run)), folder, "results.manifest");
+        Provenance made = ManifestText.parse(store + "/" + manifestKey(run), Files.readString(manifest))
+                .provenance();
+        Path input = Files.createDirectories(folder.resolve("input"));
+        for (Map.Entry<String, String> file : made.inputs().entrySet()) {
+            download(require(inputKey(file.getValue())), input, file.getKey());
+        }
+        Path results = Files.createDirectories(folder.resolve("results"));
+        String prefix = resultKey(run, "");
+        for (ObjectStore.Item item : store.list(prefix)) {
+            download(item, results, item.key().substring(prefix.length()));
+        }
+        return made.jarSha256().equals(Sha256.of(new byte[0]))
+                ? made.name()
+                : download(require(programKey(made.jarSha256())), folder.resolve("program"), made.name())
+                        .toString();
+    }
+
+    /** A cluster that was restored or recovered must not take anything from what is archived. */
+    private void requireOnlyAdditions(ArchivedRun run, Manifest manifest) throws IOException {
+        for (SavedResult old : contentsOf(run).results()) {
+            if (!old.sha256().equals(manifest.results().get(old.name()))) {
+                throw new StoreException(
+                        store + " has a result " + old.name() + " of run " + run.run()
+                                + " that the cluster lacks, or has with other bytes, so it is left as it is; use `idem verify` on both");
+            }
+        }
+    }
+
+    private Path download(ObjectStore.Item item, Path folder, String name) throws IOException {
+        Path file = folder.resolve(name).normalize();
+        if (!file.startsWith(folder.normalize())) {
+            throw damaged(item.key(), "is called " + name + ", as no run's file can be");
+        }
+        Files.createDirectories(file.resolveSibling(".").normalize());
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            Transfers.download(List.of(item), store, channel);
+        }
+        return file;
+    }
+
+    private <T> T parse(ObjectStore.Item item, Class<T> type) throws IOException {
+        String text = textOf(item);
+        try {
+            return Objects.requireNonNull(new Gson().fromJson(text, type));
+        } catch (RuntimeException e) {
+            throw damaged(item.key(), "is not as Idem wrote it");
+        }
+    }
+
+    private String textOf(ObjectStore.Item item) throws IOException {
+        return new String(store.read(item.key(), 0, Math.toIntExact(item.size())), StandardCharsets.UTF_8);
+    }
+
+    private ObjectStore.Item require(String key) throws IOException {
+        return store.find(key).orElseThrow(() -> damaged(key, "is missing"));
+    }
+
+    private StoreException damaged(String key, String how) {
+        return new StoreException(store + "/" + key + " " + how + "; restore it from another copy");
+    }
+
+    private static String resultsKey(ArchivedRun run) {
+        return "runs/" + run.identity() + "/results";
+    }
+
+    private static String resultKey(ArchivedRun run, String name) {
+        return resultsKey(run) + "/" + name;
+    }
+
+    private static String manifestKey(ArchivedRun run) {
+        return resultsKey(run) + ".manifest";
+    }
+
+    private static String programKey(String sha256) {
+        return "programs/" + sha256 + ".jar";
+    }
+
+    private static String inputKey(String sha256) {
+        return "inputs/" + sha256;
+    }
+}

@@ -1,0 +1,82 @@
+package idem.cli.archive;
+
+import idem.verifier.input.FileContent;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Moves many objects, or many pieces of one, at once. Only a few pieces are in the heap at a time. */
+public final class Transfers {
+    static final int PIECE_BYTES = 8 << 20;
+    private static final int AT_ONCE = 4;
+
+    public interface Step<T, R> {
+        R apply(T item) throws IOException;
+    }
+
+    private record Piece(ObjectStore.Item item, long position, long target) {}
+
+    private Transfers() {}
+
+    /** A large file goes alone, since its pieces go side by side. */
+    public static void upload(Map<String, FileContent> byKey, ObjectStore store) throws IOException {
+        Predicate<Map.Entry<String, FileContent>> isSmall =
+                file -> file.getValue().size() <= PIECE_BYTES;
+        var _ = map(byKey.entrySet().stream().filter(isSmall), file -> {
+            store.put(file.getKey(), file.getValue());
+            return file;
+        });
+        for (var file : byKey.entrySet().stream().filter(isSmall.negate()).toList()) {
+            store.put(file.getKey(), file.getValue());
+        }
+    }
+
+    /** Writes some objects into one file, each after the one before. */
+    static void download(List<ObjectStore.Item> items, ObjectStore store, FileChannel file) throws IOException {
+        List<Piece> pieces = new ArrayList<>();
+        long start = 0;
+        for (ObjectStore.Item item : items) {
+            for (long position = 0; position < item.size(); position += PIECE_BYTES) {
+                pieces.add(new Piece(item, position, start + position));
+            }
+            start += item.size();
+        }
+        var _ = map(pieces.stream(), piece -> {
+            int length = (int) Math.min(PIECE_BYTES, piece.item.size() - piece.position);
+            ByteBuffer bytes = ByteBuffer.wrap(store.read(piece.item.key(), piece.position, length));
+            while (bytes.hasRemaining()) {
+                file.write(bytes, piece.target + bytes.position());
+            }
+            return piece;
+        });
+    }
+
+    /** Takes a few items at a time, and keeps their order. */
+    public static <T, R> List<R> map(Stream<T> items, Step<T, R> step) throws IOException {
+        try {
+            return items.gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, item -> {
+                        try {
+                            return step.apply(item);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    }))
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
+        } catch (RuntimeException e) {
+            if (e.getCause() instanceof Error wrapped) {
+                throw wrapped;
+            }
+            throw e;
+        }
+    }
+}

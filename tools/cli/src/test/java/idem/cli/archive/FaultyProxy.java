@@ -1,0 +1,81 @@
+package idem.cli.archive;
+
+import idem.cluster.transport.Address;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Stands before an HTTP server. It answers each request first with 503, then with a reset, and a GET then with all but its last byte. */
+final class FaultyProxy implements AutoCloseable {
+    private static final Pattern LENGTH = Pattern.compile("(?i)\ncontent-length: (\\d+)");
+
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final Map<String, Integer> attempts = new ConcurrentHashMap<>();
+    private final AtomicInteger brokenOff = new AtomicInteger();
+    private final Address server;
+
+    FaultyProxy(Address server) throws IOException {
+        this.server = server;
+        Thread.startVirtualThread(this::serveNext);
+    }
+
+    String url() {
+        return "http://127.0.0.1:" + listener.getLocalPort();
+    }
+
+    int brokenOff() {
+        return brokenOff.get();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+
+    private void serveNext() {
+        try (Socket client = listener.accept()) {
+            Thread.startVirtualThread(this::serveNext);
+            var in = new DataInputStream(client.getInputStream());
+            var head = new StringBuilder();
+            while (head.indexOf("\r\n\r\n") < 0) {
+                head.append((char) in.readUnsignedByte());
+            }
+            Matcher length = LENGTH.matcher(head);
+            byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+            client.getOutputStream().write(answer(head.toString(), body));
+        } catch (IOException _) {
+            // The proxy has been closed, or the client has given up.
+        }
+    }
+
+    private byte[] answer(String head, byte[] body) throws IOException {
+        String request = head.lines()
+                .filter(line -> line.endsWith("HTTP/1.1") || line.startsWith("Range"))
+                .collect(Collectors.joining());
+        int attempt = attempts.merge(request, 1, Integer::sum);
+        if (attempt <= 2) {
+            return (attempt == 1 ? "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n" : "")
+                    .getBytes(StandardCharsets.UTF_8);
+        }
+        try (var upstream = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            upstream.getOutputStream().write(head.replace("keep-alive", "close").getBytes(StandardCharsets.UTF_8));
+            upstream.getOutputStream().write(body);
+            byte[] answer = upstream.getInputStream().readAllBytes();
+            if (attempt == 3 && request.startsWith("GET")) {
+                brokenOff.incrementAndGet();
+                return Arrays.copyOf(answer, answer.length - 1);
+            }
+            return answer;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package idem.cli.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.cluster.transport.Sha256;
+import idem.verifier.input.FileContent;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class S3StoreTest {
+    @TempDir
+    static Path folder;
+
+    private static Minio minio;
+
+    @BeforeAll
+    static void start() throws IOException {
+        minio = Minio.start(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        Optional.ofNullable(minio).ifPresent(Minio::close);
+    }
+
+    @Test
+    void aListingOfSeveralPagesHasEveryNameAsItWasWritten() throws IOException {
+        var store = new S3Store("s3://runs/pages", minio.environment());
+        Map<String, FileContent> files = new TreeMap<>();
+        Stream.concat(
+                        Stream.of("a b+c%20&<d>?#.csv", "year=2027/Z\u00fcrich ", "~*"),
+                        IntStream.range(0, 1001).mapToObj(i -> "part-" + i))
+                .forEach(name -> files.put(name, FileContent.of(name.getBytes(StandardCharsets.UTF_8))));
+        files.put("empty", FileContent.of(new byte[0]));
+        new S3Store("s3://runs", minio.environment()).put("pages-beside/other", "");
+
+        Transfers.upload(files, store);
+
+        var input = new DownloadedInput(store);
+        assertThat(input.files()).containsExactlyElementsOf(files.keySet());
+        files.forEach((name, content) -> assertThat(input.open(name).sha256()).isEqualTo(content.sha256()));
+    }
+
+    @Test
+    void aLargeObjectGoesBothWaysThoughMostRequestsFail() throws IOException {
+        byte[] bytes = new byte[2 * Transfers.PIECE_BYTES + 1];
+        new Random(1).nextBytes(bytes);
+        try (var proxy = new FaultyProxy(minio.address())) {
+            var store = storeWith("AWS_ENDPOINT_URL", proxy.url());
+
+            store.put("large", FileContent.of(bytes));
+
+            assertThat(new DownloadedInput(store).open("large").sha256()).isEqualTo(Sha256.of(bytes));
+            assertThat(proxy.brokenOff()).isGreaterThanOrEqualTo(3);
+        }
+    }
+
+    @Test
+    void anErrorNamesItsCauseAndNoKey() throws IOException {
+        assertThatThrownBy(() -> storeWith("AWS_ENDPOINT_URL", ""))
+                .hasMessageContaining("needs the variable AWS_ENDPOINT_URL");
+        assertThatThrownBy(() -> storeWith("AWS_ACCESS_KEY_ID", ""))
+                .hasMessageContaining("needs the variable AWS_ACCESS_KEY_ID");
+        assertThatThrownBy(
+                        () -> storeWith("AWS_SECRET_ACCESS_KEY", "wrong-secret").put("x", "x"))
+                .hasMessageContainingAll("could not write s3://runs/prefix/x", "SignatureDoesNotMatch")
+                .hasMessageNotContainingAny("wrong-secret", Minio.KEY, "tried");
+        assertThatThrownBy(() -> new S3Store("s3://absent", minio.environment()).list(""))
+                .hasMessageContaining("NoSuchBucket");
+        var proxy = new FaultyProxy(minio.address());
+        proxy.close();
+        assertThatThrownBy(() -> storeWith("AWS_ENDPOINT_URL", proxy.url()).find("x"))
+                .hasMessageContainingAll("Connection refused", "tried 6 times");
+    }
+
+    private static S3Store storeWith(String variable, String value) throws IOException {
+        Map<String, String> environment = minio.environment();
+        environment.put(variable, value);
+        return new S3Store("s3://runs/prefix", environment);
+    }
+}
