@@ -122,11 +122,11 @@ class Run:
 
     def hold(self, reason: str) -> None:
         """Keeps the run from being deleted, on request or by the retention rule."""
-        self._client._call("hold", self.identity, f"--reason={reason}")
+        self._client._call("hold", self.identity, reason=reason)
 
     def release(self) -> None:
         """Lifts a hold."""
-        self._client._call("hold", self.identity, "--release")
+        self._client._call("hold", self.identity, flags=["--release"])
 
 
 def as_text(settings: Mapping[str, Setting]) -> dict[str, str]:

@@ -24,20 +24,18 @@ final class DeletionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(DeletionHandler.class);
 
     private final Term term;
-    private final VoterReconfigurer seats;
-    private final Calls calls;
+    private final VoterIndexes indexes;
     private long countedUntilMs;
 
-    DeletionHandler(Term term, VoterReconfigurer seats, Calls calls) {
+    DeletionHandler(Term term, VoterIndexes indexes) {
         this.term = term;
-        this.seats = seats;
-        this.calls = calls;
+        this.indexes = indexes;
     }
 
     CompletableFuture<Reply> delete(String identity) {
         return commit(new Entry.Delete(identity), "on request").thenCompose(ledger -> {
             if (ledger.deletions().recent().contains(identity)) {
-                return syncToVoters(ledger.deletions().tombstones());
+                return indexes.sync(ledger.deletions().tombstones()).thenApply(synced -> synced ? new Reply.Done() : new Reply.NotYet("the run is deleted, but too few of the voters' disks have noted that"));
             }
             return CompletableFuture.completedFuture(ledger.runWithIdentity(identity)
                     .map(run -> Deletions.objectionTo(run, ledger)
@@ -91,18 +89,6 @@ final class DeletionHandler {
                     .forEach(run -> LOG.info("run {} ({}) is deleted {}", run.id(), run.identity(), cause));
             return ledger;
         });
-    }
-
-    /** A recovery can't tell which of a log's entries were committed, so it believes only the tombstones in the disks' indexes. */
-    private CompletableFuture<Reply> syncToVoters(Tombstones tombstones) {
-        List<CompletableFuture<Boolean>> syncs = seats.addresses().stream()
-                .map(voter -> calls.send(voter, new Request.SyncTombstones(tombstones), Timeouts.ANSWER)
-                        .handle((reply, _) -> reply instanceof Reply.Done))
-                .toList();
-        return CompletableFuture.allOf(syncs.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> syncs.stream().filter(CompletableFuture::join).count() > syncs.size() / 2
-                        ? new Reply.Done()
-                        : new Reply.NotYet("the run is deleted, but too few of the voters' disks have noted that"));
     }
 
     private static Reply noSuchRun(String identity) {

@@ -99,8 +99,9 @@ public final class Leadership implements BlobCatalogue {
         this.queue = new RunQueue(term, clock, calls);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        this.runs = new RunHandler(term, clock, seats, queue, coordinators, replicationCheck, confirmations, ports);
-        this.deletions = new DeletionHandler(term, seats, calls);
+        var indexes = new VoterIndexes(seats, calls);
+this.runs = new RunHandler(term, clock, seats, indexes, queue, coordinators, replicationCheck, confirmations, ports);
+        this.deletions = new DeletionHandler(term, indexes);
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);

@@ -35,7 +35,8 @@ final class RunHandler {
     private final Term term;
     private final AwakeClock clock;
     private final VoterReconfigurer seats;
-    private final RunQueue queue;
+    private final VoterIndexes indexes;
+private final RunQueue queue;
     private final Coordinators coordinators;
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
@@ -48,7 +49,7 @@ final class RunHandler {
     RunHandler(
             Term term,
             AwakeClock clock,
-            VoterReconfigurer seats,
+            VoterReconfigurer seats, VoterIndexes indexes,
             RunQueue queue,
             Coordinators coordinators,
             ReplicationCheck replicationCheck,
@@ -60,6 +61,7 @@ final class RunHandler {
         this.term = term;
         this.clock = clock;
         this.seats = seats;
+this.indexes = indexes;
         this.queue = queue;
         this.coordinators = coordinators;
     }
@@ -102,7 +104,9 @@ final class RunHandler {
                         blobs,
                         () -> term.commit(
                                 new Entry.Submit(submit.identity(), submit.origin(), submit.state(), term.draw())))
-                .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
+                .thenCompose(ledger -> ledger.runWithIdentity(submit.identity()).filter(RunRecord::isQueued)
+ .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger)).orElseGet(() -> CompletableFuture.completedFuture(ledger)))
+ .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
                         .map(run -> replyTo(submit, run))
                         .orElseGet(() -> new Reply.Refused(
                                 "run " + submit.identity() + " was accepted, and has since been deleted")))

@@ -89,8 +89,8 @@ public sealed interface Request {
     /** Asks whichever node listens at an address who it is. */
     record Identify() implements Request {}
 
-    /** Has a node sync to its index that some runs have been deleted. */
-    record SyncTombstones(Tombstones tombstones) implements Request {}
+    /** Has a node sync to its index what the ledger has just committed. */
+record SyncIndex(List<RunListing> runs, Tombstones tombstones) implements Request {}
 
     /** A request about a node's process or its files, which no protocol of the cluster depends on. */
     sealed interface ForMachine extends Request {}

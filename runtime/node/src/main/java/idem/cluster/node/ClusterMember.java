@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.RunListing;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
@@ -181,9 +182,10 @@ public final class ClusterMember implements AutoCloseable {
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
             case Request.PassOn call -> calls.passOn(call);
             case Request.Identify _ -> now(new Reply.Identified(who));
-            case Request.SyncTombstones(Tombstones deleted) ->
+            case Request.SyncIndex(List<RunListing> runs, Tombstones deleted) ->
                 loop.offload(() -> {
-                    machine.index().keepTombstones(deleted);
+                    machine.index().keep(runs);
+machine.index().keepTombstones(deleted);
                     return new Reply.Done();
                 });
             case Request.Raft call -> seats().deliver(call);
