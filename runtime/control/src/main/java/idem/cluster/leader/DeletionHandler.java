@@ -5,11 +5,8 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RetentionRule;
 import idem.cluster.ledger.RunRecord;
-import idem.cluster.ledger.Tombstones;
-import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.time.Timeouts;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +32,11 @@ final class DeletionHandler {
     CompletableFuture<Reply> delete(String identity) {
         return commit(new Entry.Delete(identity), "on request").thenCompose(ledger -> {
             if (ledger.deletions().recent().contains(identity)) {
-                return indexes.sync(ledger.deletions().tombstones()).thenApply(synced -> synced ? new Reply.Done() : new Reply.NotYet("the run is deleted, but too few of the voters' disks have noted that"));
+                return indexes.sync(ledger.deletions().tombstones())
+                        .thenApply(synced -> synced
+                                ? new Reply.Done()
+                                : new Reply.NotYet(
+                                        "the run is deleted, but too few of the voters' disks have noted that"));
             }
             return CompletableFuture.completedFuture(ledger.runWithIdentity(identity)
                     .map(run -> Deletions.objectionTo(run, ledger)

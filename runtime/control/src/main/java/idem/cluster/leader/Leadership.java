@@ -100,7 +100,8 @@ public final class Leadership implements BlobCatalogue {
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
         var indexes = new VoterIndexes(seats, calls);
-this.runs = new RunHandler(term, clock, seats, indexes, queue, coordinators, replicationCheck, confirmations, ports);
+        this.runs = new RunHandler(
+                term, clock, seats, indexes, queue, coordinators, replicationCheck, confirmations, ports);
         this.deletions = new DeletionHandler(term, indexes);
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);

@@ -36,7 +36,7 @@ final class RunHandler {
     private final AwakeClock clock;
     private final VoterReconfigurer seats;
     private final VoterIndexes indexes;
-private final RunQueue queue;
+    private final RunQueue queue;
     private final Coordinators coordinators;
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
@@ -49,7 +49,8 @@ private final RunQueue queue;
     RunHandler(
             Term term,
             AwakeClock clock,
-            VoterReconfigurer seats, VoterIndexes indexes,
+            VoterReconfigurer seats,
+            VoterIndexes indexes,
             RunQueue queue,
             Coordinators coordinators,
             ReplicationCheck replicationCheck,
@@ -61,7 +62,7 @@ private final RunQueue queue;
         this.term = term;
         this.clock = clock;
         this.seats = seats;
-this.indexes = indexes;
+        this.indexes = indexes;
         this.queue = queue;
         this.coordinators = coordinators;
     }
@@ -104,9 +105,11 @@ this.indexes = indexes;
                         blobs,
                         () -> term.commit(
                                 new Entry.Submit(submit.identity(), submit.origin(), submit.state(), term.draw())))
-                .thenCompose(ledger -> ledger.runWithIdentity(submit.identity()).filter(RunRecord::isQueued)
- .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger)).orElseGet(() -> CompletableFuture.completedFuture(ledger)))
- .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
+                .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
+                        .filter(RunRecord::isQueued)
+                        .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
+                        .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
+                .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
                         .map(run -> replyTo(submit, run))
                         .orElseGet(() -> new Reply.Refused(
                                 "run " + submit.identity() + " was accepted, and has since been deleted")))

@@ -1,14 +1,15 @@
 package idem.cluster.leader;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.ledger.RunListing;
 import idem.cluster.time.Timeouts;
-import idem.cluster.ledger.Tombstones;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /**
  * Writes to the voters' indexes before a client is answered. A recovery can't tell which of a log's entries were committed, so it takes
  * deletions, and the numbers of runs that have not begun, only from indexes. Only the control thread may call it.
@@ -21,7 +22,9 @@ record VoterIndexes(VoterReconfigurer seats, Calls calls) {
 
     /** Does the same, but waits for no more than a majority. */
     CompletableFuture<Boolean> sync(RunListing run) {
-        return send(new Request.SyncIndex(List.of(run), Tombstones.NONE), seats.addresses().size() / 2 + 1);
+        return send(
+                new Request.SyncIndex(List.of(run), Tombstones.NONE),
+                seats.addresses().size() / 2 + 1);
     }
 
     private CompletableFuture<Boolean> send(Request.SyncIndex request, int enough) {
@@ -34,7 +37,8 @@ record VoterIndexes(VoterReconfigurer seats, Calls calls) {
                     }
                 }))
                 .toArray(CompletableFuture<?>[]::new);
-        var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> verdict.complete(synced.get() > answers.length / 2));
+        var _ = CompletableFuture.allOf(answers)
+                .whenComplete((_, _) -> verdict.complete(synced.get() > answers.length / 2));
         return verdict;
     }
 }

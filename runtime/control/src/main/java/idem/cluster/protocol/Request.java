@@ -90,7 +90,7 @@ public sealed interface Request {
     record Identify() implements Request {}
 
     /** Has a node sync to its index what the ledger has just committed. */
-record SyncIndex(List<RunListing> runs, Tombstones tombstones) implements Request {}
+    record SyncIndex(List<RunListing> runs, Tombstones tombstones) implements Request {}
 
     /** A request about a node's process or its files, which no protocol of the cluster depends on. */
     sealed interface ForMachine extends Request {}

@@ -1,12 +1,12 @@
 package idem.cluster.node;
 
-import idem.cluster.ledger.RunListing;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.RunPorts;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
@@ -185,7 +185,7 @@ public final class ClusterMember implements AutoCloseable {
             case Request.SyncIndex(List<RunListing> runs, Tombstones deleted) ->
                 loop.offload(() -> {
                     machine.index().keep(runs);
-machine.index().keepTombstones(deleted);
+                    machine.index().keepTombstones(deleted);
                     return new Reply.Done();
                 });
             case Request.Raft call -> seats().deliver(call);
