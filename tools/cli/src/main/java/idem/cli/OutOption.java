@@ -37,9 +37,6 @@ final class OutOption {
                     "A folder or s3://BUCKET/PREFIX for the results: new, empty, or with some of those of the same run.")
     private Path place = Path.of("");
 
-    /** Where the files are written, once it has been prepared. */
-    private Path folder = Path.of("");
-
     private @Nullable RemoteOut remote;
 
     private final Map<String, SavedResult> saved = new HashMap<>();
@@ -65,20 +62,19 @@ final class OutOption {
     /** Creates the folder. One with any other file in it is refused, since that could pass for a result of this run. */
     void prepare() {
         remote = isRemote() ? Setup.attempt(() -> new RemoteOut(place, saved)) : null;
-        folder = remote == null ? place : remote.folder();
         try {
-            Files.createDirectories(folder);
+            Files.createDirectories(local());
             for (String name : filesUnder(foldersOf(saved.keySet()))) {
-                if (holds(folder.resolve(name), saved.get(name))) {
+                if (holds(local().resolve(name), saved.get(name))) {
                     written.add(name);
                 } else if (!DraftFile.isDraft(name)) {
-                    throw CommandException.badUsage(folder + " is not empty"
+                    throw CommandException.badUsage(local() + " is not empty"
                             + (saved.isEmpty() ? "" : ", and its " + name + " is not a result of this run")
                             + "; remove it, or give --out a new folder");
                 }
             }
         } catch (IOException e) {
-            throw CommandException.badUsage("can't use " + folder + " for the results (" + FileTrouble.reason(e)
+            throw CommandException.badUsage("can't use " + local() + " for the results (" + FileTrouble.reason(e)
                     + "); give --out another folder");
         }
     }
@@ -86,7 +82,7 @@ final class OutOption {
     /** Writes a result whole or not at all, and over nothing. */
     void write(String name, byte[] content) throws IOException {
         Path file = fileOf(name);
-        try (var draft = DraftFile.in(folder)) {
+        try (var draft = DraftFile.in(local())) {
             draft.write(content);
             place(draft, name);
         } catch (IOException e) {
@@ -98,7 +94,7 @@ final class OutOption {
     void write(String name, byte[] piece, boolean isLast) throws IOException {
         Path file = fileOf(name);
         try {
-            DraftFile draft = unfinished.containsKey(name) ? unfinished.get(name) : DraftFile.in(folder);
+            DraftFile draft = unfinished.containsKey(name) ? unfinished.get(name) : DraftFile.in(local());
             unfinished.put(name, draft);
             draft.write(piece);
             if (isLast) {
@@ -117,7 +113,7 @@ final class OutOption {
     void resume(SavedResult result, Writing rest) throws IOException {
         Path file = fileOf(result.name());
         try (var draft = DraftFile.resumable(
-                folder, Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
+                local(), Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
             rest.into(draft);
             place(draft, result.name());
         } catch (IOException e) {
@@ -136,13 +132,13 @@ final class OutOption {
     void finish() throws IOException {
         Set<String> folders = foldersOf(written);
         for (String inner : folders) {
-            DraftFile.syncFolder(folder.resolve(inner));
+            DraftFile.syncFolder(local().resolve(inner));
         }
-        DraftFile.syncFolder(folder.resolve(".."));
+        DraftFile.syncFolder(local().resolve(".."));
         for (String name : filesUnder(folders)) {
             if (WiredPublisher.isResultName(name) && !written.contains(name)) {
                 throw CommandException.runFailed("something else has written " + name + " among the results in "
-                        + folder + "; give each run a folder of its own");
+                        + local() + "; give each run a folder of its own");
             }
         }
         if (remote != null) {
@@ -171,17 +167,22 @@ final class OutOption {
         return Optional.ofNullable(remote);
     }
 
+    /** Returns where the files are written. */
+    private Path local() {
+        return remote == null ? place : remote.folder();
+    }
+
     /** The name may come from a disk or a node that lies. */
     private Path fileOf(String name) throws IOException {
         if (!WiredPublisher.isResultName(name)) {
             throw new FileSystemException(name, null, "no result can have this name, so the run's record was altered");
         }
-        return folder.resolve(name);
+        return local().resolve(name);
     }
 
     private void place(DraftFile draft, String name) throws IOException {
-        Files.createDirectories(folder.resolve(name.substring(0, name.lastIndexOf('/') + 1)));
-        draft.name(folder.resolve(name));
+        Files.createDirectories(local().resolve(name.substring(0, name.lastIndexOf('/') + 1)));
+        draft.name(local().resolve(name));
         written.add(name);
     }
 
@@ -206,7 +207,7 @@ final class OutOption {
         List<String> names = new ArrayList<>();
         for (Queue<String> unread = new ArrayDeque<>(List.of("")); !unread.isEmpty(); ) {
             String inner = unread.remove();
-            try (Stream<Path> files = Files.list(folder.resolve(inner))) {
+            try (Stream<Path> files = Files.list(local().resolve(inner))) {
                 for (Path file : files.toList()) {
                     String name = inner + file.getFileName();
                     if (folders.contains(name + "/") && Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
