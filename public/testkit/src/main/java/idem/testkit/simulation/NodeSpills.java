@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import idem.engine.ports.SharedBytes;
 import idem.engine.ports.SpillDisk;
+import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -109,7 +109,11 @@ public record ClusterConfig(
     }
 
     public static boolean confirmsByDefault(Path folder) throws IOException {
-        return !property(folder, "confirm").orElse("false").equals("false");
+        String value = property(folder, "confirm").orElse("false");
+        if (!value.equals("true") && !value.equals("false")) {
+            throw new IOException(folder.resolve(FILE) + " has confirm=" + value + "; write true or false there");
+        }
+        return value.equals("true");
     }
 
     /** Notes the archive that this folder's clients use. */

@@ -5,6 +5,7 @@ import idem.cluster.ledger.Origin;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.TapeFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ public record Manifest(
         Provenance provenance,
         Map<String, String> results,
         @Nullable Account account) {
+    private static final String AUDIT = "audit";
+
     public Manifest {
         results = new TreeMap<>(results);
     }
@@ -75,9 +78,23 @@ public record Manifest(
         if (origin.checks().spot()) {
             words.add("spot-checks");
         }
+        if (origin.checks().audit()) {
+            words.add(AUDIT);
+        }
         if (RunState.disputesResults(error)) {
             words.add("disputed");
         }
         return words;
+    }
+
+    public boolean hasTapes() {
+        return checks.contains(AUDIT);
+    }
+
+    /** Returns the {@link #results} that the program has published. */
+    public Map<String, String> published() {
+        Map<String, String> own = new TreeMap<>(results);
+        own.keySet().removeIf(name -> hasTapes() && TapeFormat.isTape(name));
+        return own;
     }
 }
