@@ -81,7 +81,7 @@ class DeletionsTest {
     @Test
     void aTwinGoesOnlyWithItsRun() {
         submit("run", Checks.CONFIRM);
-        submit("twin", Checks.ofTwin("run"));
+        submit("twin", Checks.CONFIRM.ofTwin("run"));
 
         apply(new Entry.Delete("twin"));
         assertThat(identities()).containsExactly("run", "twin");
