@@ -1,5 +1,7 @@
 package idem.cli;
 
+import idem.cli.archive.DraftFile;
+import idem.cli.archive.ObjectStore;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,8 +33,11 @@ final class OutOption {
             names = "--out",
             required = true,
             paramLabel = "DIR",
-            description = "A folder for the results: new, empty, or with some of those of the same run.")
-    private Path folder = Path.of("");
+            description =
+                    "A folder or s3://BUCKET/PREFIX for the results: new, empty, or with some of those of the same run.")
+    private Path place = Path.of("");
+
+    private @Nullable RemoteOut remote;
 
     private final Map<String, SavedResult> saved = new HashMap<>();
     private final Set<String> written = ConcurrentHashMap.newKeySet();
@@ -55,19 +61,20 @@ final class OutOption {
 
     /** Creates the folder. One with any other file in it is refused, since that could pass for a result of this run. */
     void prepare() {
+        remote = isRemote() ? Setup.attempt(() -> new RemoteOut(place, saved)) : null;
         try {
-            Files.createDirectories(folder);
+            Files.createDirectories(local());
             for (String name : filesUnder(foldersOf(saved.keySet()))) {
-                if (holds(folder.resolve(name), saved.get(name))) {
+                if (holds(local().resolve(name), saved.get(name))) {
                     written.add(name);
                 } else if (!DraftFile.isDraft(name)) {
-                    throw CommandException.badUsage(folder + " is not empty"
+                    throw CommandException.badUsage(local() + " is not empty"
                             + (saved.isEmpty() ? "" : ", and its " + name + " is not a result of this run")
                             + "; remove it, or give --out a new folder");
                 }
             }
         } catch (IOException e) {
-            throw CommandException.badUsage("can't use " + folder + " for the results (" + FileTrouble.reason(e)
+            throw CommandException.badUsage("can't use " + local() + " for the results (" + FileTrouble.reason(e)
                     + "); give --out another folder");
         }
     }
@@ -75,7 +82,7 @@ final class OutOption {
     /** Writes a result whole or not at all, and over nothing. */
     void write(String name, byte[] content) throws IOException {
         Path file = fileOf(name);
-        try (var draft = DraftFile.in(folder)) {
+        try (var draft = DraftFile.in(local())) {
             draft.write(content);
             place(draft, name);
         } catch (IOException e) {
@@ -87,7 +94,7 @@ final class OutOption {
     void write(String name, byte[] piece, boolean isLast) throws IOException {
         Path file = fileOf(name);
         try {
-            DraftFile draft = unfinished.containsKey(name) ? unfinished.get(name) : DraftFile.in(folder);
+            DraftFile draft = unfinished.containsKey(name) ? unfinished.get(name) : DraftFile.in(local());
             unfinished.put(name, draft);
             draft.write(piece);
             if (isLast) {
@@ -106,7 +113,7 @@ final class OutOption {
     void resume(SavedResult result, Writing rest) throws IOException {
         Path file = fileOf(result.name());
         try (var draft = DraftFile.resumable(
-                folder, Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
+                local(), Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
             rest.into(draft);
             place(draft, result.name());
         } catch (IOException e) {
@@ -125,14 +132,17 @@ final class OutOption {
     void finish() throws IOException {
         Set<String> folders = foldersOf(written);
         for (String inner : folders) {
-            DraftFile.syncFolder(folder.resolve(inner));
+            DraftFile.syncFolder(local().resolve(inner));
         }
-        DraftFile.syncFolder(folder.resolve(".."));
+        DraftFile.syncFolder(local().resolve(".."));
         for (String name : filesUnder(folders)) {
             if (WiredPublisher.isResultName(name) && !written.contains(name)) {
                 throw CommandException.runFailed("something else has written " + name + " among the results in "
-                        + folder + "; give each run a folder of its own");
+                        + local() + "; give each run a folder of its own");
             }
+        }
+        if (remote != null) {
+            remote.upload();
         }
     }
 
@@ -141,7 +151,25 @@ final class OutOption {
     }
 
     Path folder() {
-        return folder;
+        return place;
+    }
+
+    /** Names the place as it was typed. */
+    String describe() {
+        return place.toString().replaceFirst("^s3:/", "s3://");
+    }
+
+    boolean isRemote() {
+        return ObjectStore.isS3(place.toString());
+    }
+
+    Optional<RemoteOut> remote() {
+        return Optional.ofNullable(remote);
+    }
+
+    /** Returns where the files are written. */
+    private Path local() {
+        return remote == null ? place : remote.folder();
     }
 
     /** The name may come from a disk or a node that lies. */
@@ -149,12 +177,12 @@ final class OutOption {
         if (!WiredPublisher.isResultName(name)) {
             throw new FileSystemException(name, null, "no result can have this name, so the run's record was altered");
         }
-        return folder.resolve(name);
+        return local().resolve(name);
     }
 
     private void place(DraftFile draft, String name) throws IOException {
-        Files.createDirectories(folder.resolve(name.substring(0, name.lastIndexOf('/') + 1)));
-        draft.name(folder.resolve(name));
+        Files.createDirectories(local().resolve(name.substring(0, name.lastIndexOf('/') + 1)));
+        draft.name(local().resolve(name));
         written.add(name);
     }
 
@@ -179,7 +207,7 @@ final class OutOption {
         List<String> names = new ArrayList<>();
         for (Queue<String> unread = new ArrayDeque<>(List.of("")); !unread.isEmpty(); ) {
             String inner = unread.remove();
-            try (Stream<Path> files = Files.list(folder.resolve(inner))) {
+            try (Stream<Path> files = Files.list(local().resolve(inner))) {
                 for (Path file : files.toList()) {
                     String name = inner + file.getFileName();
                     if (folders.contains(name + "/") && Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {

@@ -7,9 +7,11 @@ import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -111,7 +113,11 @@ class StoringAgainTest {
                         List.copyOf(runs),
                         runs.size(),
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        NumberRanges.EMPTY,
+                        0,
+                        LeaderHistory.EMPTY,
+                        0));
             case Request.Submit submit -> {
                 if (recorded) {
                     runs.add(new RunStatus(
@@ -131,7 +137,8 @@ class StoringAgainTest {
                             "",
                             List.of(),
                             0,
-                            0));
+                            0,
+                            ""));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();
                 yield new Reply.StoreAgain(List.of(submit.state().plan()));
