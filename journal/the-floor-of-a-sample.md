@@ -42,3 +42,43 @@ We had no Intel processor. By its manuals a subnormal costs it over a hundred cy
 - A loop was compiled once its *estimated* work came to a few milliseconds, and the estimate takes an inner loop for 32 iterations. With 10,000, each node first spent about half a second on slower code. An unknown count is now taken to be long.
 - Kernels are compiled one at a time, so the loop inside is not compiled beside the one around it.
 - C2 compiled the main job's driver six times. It gave up its code at one `Class.isInstance` after another, for a wrong guess at a class. With `isAssignableFrom` it compiles it once.
+
+## The rest of `evening`
+We expected tasks to be the next cost. In a profile of the whole run on one node of three cores, sampling took 1,085 ns a request and all else 405: the collector 110, serving and the model 89, checkpoints 64, the JIT 43,
+and **running tasks, with their arguments and results, 11.** So tasks were left as they were, and the target of 250 is missed.
+
+More nodes add more. To see a run in which sampling is as cheap as with AVX-512, we gave the Zen 3 2,000 samples, and kept the lookahead of 10,000:
+
+| | seconds | core-seconds | of which workers | the JIT | the network |
+| --- | --- | --- | --- | --- | --- |
+| 8 nodes | 24.9, 22.4 | 674, 630 | 456, 433 | 97, 88 | 59, 54 |
+| 2 nodes | 23.2, 21.5 | 558, 543 | 454, 438 | 33, 32 | 18, 15 |
+| Pekko, with its start in the core-seconds | 19.9, 19.6 | 625, 611 | | | |
+
+A first round met a busy host. Pekko took 23.0 s and 8 nodes 33.1, and the run on 2 nodes was cut off by the round's limit of 170 s, which also had to cover computing the right answer.
+Sampling is about 220 of those core-seconds. Two seconds pass before the run is accepted. So with AVX-512, Idem may well be behind.
+
+## Six new loops
+An independent review wrote them before it had read the compiler. Each figure is the time with AVX-512 over plain Java's, from one run of `scripts/bench-loops` on a busy machine.
+
+| | at first | now | what changed |
+| --- | --- | --- | --- |
+| `reliability` | 0.06 | 0.05 | |
+| `heston` | 0.30 | 0.24 | |
+| `metropolis` | 0.51 | 0.55 | |
+| `annuity` | 0.71 | 0.46 | A stage without stores or inner loops runs on past a stop, instead of computing the earlier lanes again. |
+| `basket` | 0.89 | 0.89 | |
+| `bootstrap` | 1.21 | 0.47 | The rare second draw of `nextInt(bound)` is a stop, so the generator is no recurrence. |
+
+The later figures are of loops that we had by then tuned for.
+
+`markov` lost nothing to the JVM's flags, and 1.6 ns of 5.7 to polls. Its search, `while (u > row[next]) next++`, now polls as rarely as a counted loop does. In one JVM, in turn with the unchanged code, that took it from 1.43 times as long to 1.25.
+A poll that did not count, and only read whether it had been nudged, would give 1.13, but the simulator needs the count. `ruin` is also at 1.2 to 1.3.
+
+`axpy` went from 0.23 to 0.18 ns by keeping each access's first address, and C2's own vectors take 0.076. Entering a kernel costs about 50 ns, which is two thirds of C2's time for all 1,000 elements.
+
+## Tests done once
+- **Random loops:** TOTAL more, with no wrong result. 38,500 were of the compiler as it was, and the rest of this one, with a grammar that has long inner loops over hashed counters. A third of those had AVX-512, a third AVX2, and a third AVX2 without subnormals.
+  With the earlier 190,000, that is still short of a million. They found one fault in this work, before it was merged: an unrolled loop that used its own mask failed to compile.
+- **Planted faults:** `HardLoops` caught each of three: no test for a counter's carry, no stop for a rejected draw, and only the last stop kept.
+- **Mixed widths:** `small` with 50,000 samples gave the right bytes twice, on three node processes under random faults. Once a killed node came back with AVX2 among two with AVX-512, and once nodes without vectors came back with AVX-512.
