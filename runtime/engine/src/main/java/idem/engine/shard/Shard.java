@@ -200,7 +200,7 @@ public final class Shard {
     }
 
     public long lendableNs() {
-        return parts.tasks.lendableNs();
+        return parts.tasks.offeredNs();
     }
 
     public void connectionReset(int node) {
@@ -406,6 +406,19 @@ public final class Shard {
         return new Progress(parts.population.size(), parts.population.requestsServed(), parts.tasks.finished());
     }
 
+    /** Publishes its objects' tapes once the run has ended. A restored shard must do so unasked, or no other's would be saved. */
+    private void publishTapesIfDue() {
+        if (standing.ended()) {
+            parts.results.publishTapes();
+        }
+    }
+
+    /** Says whether it has tapes that are yet to be saved. */
+    public boolean owesTapes() {
+        publishTapesIfDue();
+        return parts.world.program().isAudited() && (!standing.ended() || parts.results.unsaved() > 0);
+    }
+
     /** Returns this shard's part of the outcome. It must not be runnable. */
     public Report.Ended findings() {
         return OutcomeReporter.of(parts.index, parts.population, parts.results.unpublished());
@@ -446,6 +459,7 @@ public final class Shard {
 
     /** Gets on with storing results and checkpoints. */
     private void store() {
+        publishTapesIfDue();
         parts.results.advance();
         checkpointer.sealIfReady();
     }
