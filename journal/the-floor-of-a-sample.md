@@ -78,7 +78,7 @@ A poll that did not count, and only read whether it had been nudged, would give 
 `axpy` went from 0.23 to 0.18 ns by keeping each access's first address, and C2's own vectors take 0.076. Entering a kernel costs about 50 ns, which is two thirds of C2's time for all 1,000 elements.
 
 ## Tests done once
-- **Random loops:** TOTAL more, with no wrong result. 38,500 were of the compiler as it was, and the rest of this one, with a grammar that has long inner loops over hashed counters. A third of those had AVX-512, a third AVX2, and a third AVX2 without subnormals.
+- **Random loops:** 588,500 more, with no wrong result. 38,500 were of the compiler as it was, and the rest of this one, with a grammar that has long inner loops over hashed counters. Over a quarter of those had AVX-512, and the others AVX2, with and without subnormals.
   With the earlier 190,000, that is still short of a million. They found one fault in this work, before it was merged: an unrolled loop that used its own mask failed to compile.
 - **Planted faults:** `HardLoops` caught each of three: no test for a counter's carry, no stop for a rejected draw, and only the last stop kept.
 - **Mixed widths:** `small` with 50,000 samples gave the right bytes twice, on three node processes under random faults. Once a killed node came back with AVX2 among two with AVX-512, and once nodes without vectors came back with AVX-512.
