@@ -176,15 +176,13 @@ public final class NodeJvm {
     /** A heap that starts small grows by full collections, and a pause on one node soon holds up all the others. */
     private static List<String> roomy(int heapMiB, int cores, boolean ownMachine) {
         List<String> options =
-                new ArrayList<>(cores == 1 ? oneCoreHeap(heapMiB, ownMachine) : sharedHeap(heapMiB, cores));
+                new ArrayList<>(cores == 1 ? oneCoreHeap(heapMiB, ownMachine) : sharedHeap(heapMiB, cores, ownMachine));
         if (cores == 1 || ownMachine) {
             // On a new machine, most of a long pause goes on touching memory for the first time.
             options.add("-XX:+AlwaysPreTouch");
         }
-        options.addAll(List.of(
-                "-XX:-UseAdaptiveSizePolicy",
-                // What survives twice is state, or an array that will be used again.
-                "-XX:MaxTenuringThreshold=2"));
+        // What survives twice is state, or an array that will be used again.
+        options.add("-XX:MaxTenuringThreshold=2");
         return options;
     }
 
@@ -197,14 +195,19 @@ public final class NodeJvm {
         return List.of("-Xms" + touchedMiB + "m", "-Xmn40m", "-XX:MinHeapFreeRatio=10");
     }
 
-    private static List<String> sharedHeap(int heapMiB, int cores) {
-        int youngMiB = Math.clamp(
-                heapMiB / HEAP_PER_YOUNG,
-                Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores),
-                MOST_YOUNG_MIB_PER_CORE * cores);
+    /**
+     * A node that shares its machine touches no memory beforehand, and a light program would spend more on touching a large young
+     * generation than on collecting a small one. So that grows only while collections take over a twentieth of the time.
+     */
+    private static List<String> sharedHeap(int heapMiB, int cores, boolean ownMachine) {
+        int leastYoungMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
+        int mostYoungMiB = Math.clamp(heapMiB / HEAP_PER_YOUNG, leastYoungMiB, MOST_YOUNG_MIB_PER_CORE * cores);
+        boolean grows = !ownMachine && leastYoungMiB < mostYoungMiB;
         return List.of(
                 "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
-                "-Xmn" + Math.min(heapMiB / 5, youngMiB) + "m");
+                "-XX:NewSize=" + (grows ? leastYoungMiB : mostYoungMiB) + "m",
+                "-XX:MaxNewSize=" + mostYoungMiB + "m",
+                grows ? "-XX:GCTimeRatio=19" : "-XX:-UseAdaptiveSizePolicy");
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */

@@ -14,7 +14,16 @@ class NodeJvmTest {
     }
 
     @Test
-    void soDoesAMachineOfSeveralCores() {
+    void onlyALocalNodeWithALargeHeapLetsItsYoungGenerationGrow() {
+        assertThat(NodeJvm.options(16_384, 8, false, List.of()))
+                .contains("-XX:NewSize=512m", "-XX:MaxNewSize=2048m")
+                .doesNotContain("-XX:-UseAdaptiveSizePolicy");
+        assertThat(NodeJvm.options(16_384, 8, true, List.of())).contains("-XX:NewSize=2048m", "-XX:-UseAdaptiveSizePolicy");
+        assertThat(NodeJvm.options(2048, 4, false, List.of())).contains("-XX:NewSize=256m", "-XX:-UseAdaptiveSizePolicy");
+    }
+
+    @Test
+    void aMachineOfSeveralCoresTouchesItsFirstHeapBeforehand() {
         assertThat(NodeJvm.options(22_000, 8, true, List.of())).contains("-Xms6144m", "-XX:+AlwaysPreTouch");
         assertThat(NodeJvm.options(22_000, 8, false, List.of())).doesNotContain("-XX:+AlwaysPreTouch");
     }
