@@ -192,7 +192,7 @@ public final class Inbox extends BlockQueue {
 
     /** Reads a field from each of its cache lines. */
     long touch() {
-        return head + consumed + (delay == null ? 0 : 1);
+        return head + receiver + lastKey + (delay == null ? 0 : 1);
     }
 
     Channel channel() {

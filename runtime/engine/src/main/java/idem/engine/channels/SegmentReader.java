@@ -9,6 +9,8 @@ import java.util.List;
 /** Hands the segments of a batch, as {@link BatchWriter} lays them out, to their inboxes. */
 final class SegmentReader {
     private static final int SEGMENTS_PREFETCHED = 32;
+    private static final int MOST_BYTES_PREFETCHED = 128 << 10;
+    private static final int CACHE_LINE_BYTES = 64;
 
     /** Fewer inboxes than this are likely to be in the cache. */
     private static final int LEAST_COLD_INBOXES = 256;
@@ -20,6 +22,10 @@ final class SegmentReader {
     /** How many segments have held anything new. */
     long segments;
 
+    /** It only keeps the JIT from leaving {@link #prefetchBytes} out. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedSum;
+
     SegmentReader(ChannelTable table) {
         this.table = table;
     }
@@ -27,6 +33,7 @@ final class SegmentReader {
     /** Reads up to {@code end}, and returns the least time that any request will wait, or {@link Long#MAX_VALUE} if there is none. */
     long read(ByteSource in, int end, SharedBytes batch, Cell[] cells, long nowNs) {
         long leastSlackNs = Long.MAX_VALUE;
+        prefetchBytes(batch.array(), in.position(), Math.min(end - in.position(), MOST_BYTES_PREFETCHED));
         for (int count = 0; in.position() < end; count++) {
             if (count % SEGMENTS_PREFETCHED == 0 && table.inboxes.size() >= LEAST_COLD_INBOXES) {
                 prefetchInboxes(in, end);
@@ -57,6 +64,15 @@ final class SegmentReader {
             segments++;
         }
         mentioned.clear();
+    }
+
+    /** Another core wrote the batch, and going from header to header would wait for one miss after another. */
+    private void prefetchBytes(byte[] bytes, int from, int count) {
+        int sum = 0;
+        for (int at = 0; at < count; at += CACHE_LINE_BYTES) {
+            sum += bytes[from + at];
+        }
+        prefetchedSum = sum;
     }
 
     /** Looks ahead at the next few segments' channels, so that the cache misses of finding their inboxes overlap. */
