@@ -28,4 +28,8 @@ needs a second array, and those two were too large for that run's pool. Copying 
 Unpacking stays with the shard's own worker. Taking a claim in costs 10 ns, which is 5 s in all, and most of that passes while the book waits for its slowest policy.
 Looking up 32 inboxes together (`SegmentReader`) took it from 15 to 13 where a shard has 40,000, and gained nothing clear where it has 12,000.
 
+**A replay was four times as dear.** A trace of `million` under faults showed restored books on the critical path. With 20 periods queued, a round followed every sender for 16 of them, and then cut all that
+down to what would fit. A sender now stops at the first mark past its share of a round. That took the merge of 12,000 senders from 52 ns to 12, and eight of 1,500 from 36 to 25.
+Taking claims into such deep queues costs 17 to 26 ns, where unpacking alone is about 7, so other cores could save little of it.
+
 Packing and unpacking without checks of bounds gained about 1 ns each, which is not worth the risk.

@@ -133,6 +133,8 @@ final class MergeRound {
         int size = 0;
         long last = 0;
         long after = 0;
+        // In a replay every queue is deep, and following each to its end would list far more than a round can hold.
+        long fairWords = mostWords / 2 / tree.inboxes.length;
         walk.start(inbox);
         for (int followed = 1; ; followed++) {
             if (Entry.isRun(walk.words[walk.at])) {
@@ -144,7 +146,7 @@ final class MergeRound {
                 break;
             }
             after = tree.entrant(Entry.firstKey(walk.words, walk.at, tree.protocol), rank);
-            if (after > bound || followed == MOST_ENTRIES_FOLLOWED || size > mostWords || !isAtMarkOrLikeRun()) {
+            if (after > bound || followed == MOST_ENTRIES_FOLLOWED || !mayFollow(size, fairWords)) {
                 break;
             }
         }
@@ -152,8 +154,11 @@ final class MergeRound {
         return Math.min(bound, after);
     }
 
-    private boolean isAtMarkOrLikeRun() {
-        return Entry.code(walk.words[walk.at]) == Entry.MARK || Entry.areOneRun(framing, 0, walk.words, walk.at);
+    /** Says whether a sender that has so many words in the round goes on. A mark is a good place to stop, since others often share it. */
+    private boolean mayFollow(int words, long fairWords) {
+        return Entry.code(walk.words[walk.at]) == Entry.MARK
+                ? words <= fairWords
+                : words <= mostWords && Entry.areOneRun(framing, 0, walk.words, walk.at);
     }
 
     private void list(int rank, int size, long lastEntrant) {

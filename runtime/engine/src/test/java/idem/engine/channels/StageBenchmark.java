@@ -17,11 +17,12 @@ import java.util.SplittableRandom;
 /**
  * Times each stage of a request's way from a sender's block to its receiver's method, in ns a request. The requests are like the main
  * job's claims. Its arguments are how many merges a shard has, how many senders each has, how many requests each of those sends in a
- * period, and how many keys a period has. Run it with a node's options:
+ * period, how many keys a period has, and how many periods queue up before any is served, as in a replay.
+ * Run it with a node's options:
  *
  * <pre>
  * java @cli/target/lib/jvm.options -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:InlineSmallCode=1000 \
- *     -cp 'cli/target/lib/*:runtime/engine/target/test-classes' idem.engine.channels.StageBenchmark 1 12000 110 28750
+ *     -cp 'cli/target/lib/*:runtime/engine/target/test-classes' idem.engine.channels.StageBenchmark 1 12000 110 28750 1
  * </pre>
  */
 final class StageBenchmark {
@@ -35,11 +36,12 @@ final class StageBenchmark {
     private final List<Merge> merges = new ArrayList<>();
     private final List<Sender> senders = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Map<Stage, long[]> nsByPeriod = new EnumMap<>(Stage.class);
+    private final Map<Stage, long[]> nsByLap = new EnumMap<>(Stage.class);
     private final ByteSink out = new ByteSink();
     private final int requests;
     private final int keys;
     private int period;
+    private int lap;
     private long history;
 
     private enum Stage {
@@ -82,19 +84,21 @@ final class StageBenchmark {
 
     public static void main(String[] arguments) {
         int[] shape = Arrays.stream(arguments).mapToInt(Integer::parseInt).toArray();
-        new StageBenchmark(shape[0], shape[1], shape[2], shape[3]).run();
+        new StageBenchmark(shape[0], shape[1], shape[2], shape[3]).run(shape[4]);
     }
 
-    private void run() {
-        for (; period < PERIODS; period++) {
-            for (int first = 0; first < senders.size(); first += SEGMENTS_PER_BATCH) {
-                sendBatch(senders.subList(first, Math.min(first + SEGMENTS_PER_BATCH, senders.size())));
+    private void run(int periodsQueued) {
+        for (; period < PERIODS; lap++) {
+            for (int end = period + periodsQueued; period < end; period++) {
+                for (int first = 0; first < senders.size(); first += SEGMENTS_PER_BATCH) {
+                    sendBatch(senders.subList(first, Math.min(first + SEGMENTS_PER_BATCH, senders.size())));
+                }
             }
             merges.forEach(this::serve);
         }
-        nsByPeriod.forEach((stage, ns) -> {
-            Arrays.sort(ns);
-            System.out.printf("%s %.1f  ", stage, (double) ns[PERIODS / 2] / senders.size() / requests);
+        nsByLap.forEach((stage, ns) -> {
+            Arrays.sort(ns, 0, lap);
+            System.out.printf("%s %.1f  ", stage, (double) ns[lap / 2] / periodsQueued / senders.size() / requests);
         });
         System.out.printf("history %016x%n", history);
     }
@@ -176,7 +180,7 @@ final class StageBenchmark {
     /** Returns the time. */
     private long charge(Stage stage, long startNs) {
         long nowNs = System.nanoTime();
-        nsByPeriod.computeIfAbsent(stage, _ -> new long[PERIODS])[period] += nowNs - startNs;
+        nsByLap.computeIfAbsent(stage, _ -> new long[PERIODS])[lap] += nowNs - startNs;
         return nowNs;
     }
 }
