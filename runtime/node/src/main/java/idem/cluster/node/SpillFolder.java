@@ -7,6 +7,7 @@ import idem.cluster.store.Folders;
 import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.SharedBytes;
 import idem.engine.ports.SpillDisk;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
