@@ -21,7 +21,7 @@ Only the first was built.
 The limit on logs had three more jobs, and each needed a rule of its own.
 
 - **A replay arrives all at once,** whatever the credit. We looked for a way to pace it, and found none that is safe: a book that waits for replaying policies can't tell which of the survivors' claims it needs.
-  So each shard counts what it has been sent (`Inflow`), and its node asks for a commit before a survivor's share would be an eighth of a heap. If a replay fills a node all the same, the run is dealt out again, as before.
+  So each shard counts what it has been sent (`Inflow`), and its node asks for a commit before a survivor's share would be a quarter of a heap, which is what the logs have left free. If a replay fills a node all the same, the run is dealt out again, as before.
 - **A checkpoint holds what is in flight,** and after a loss that can be a whole log. Such a checkpoint is declined. By then the receiver is taking the log in, so a later one is small.
 - **Large values overrun any credit,** so only the limit held their senders back. With spills, the fullest node of a simulated `transpose` held 45.8 MB where 37.7 are safe. Stopping when queues were deep left 40.2,
   since the first burst comes before any queue does. So large batches stay in the heap.
@@ -33,7 +33,7 @@ We first priced a checkpoint by the time from its call to its commit, times the 
 The price is now four times the snapshots' time, which is about the ratio in the profiles of `million-short` (120 to 31) and `flood`. It is capped at 50 ns a byte, since a first snapshot runs cold code.
 
 Young's formula alone would give a calm run intervals of a minute, and its first loss a wait as long. So it only shortens the interval, once losses have been seen.
-The 6 s of a run with dedicated hubs [were measured](what-a-hop-waits-for.md#second-series), and stay.
+The 6 s of a run with dedicated hubs [were measured](what-a-hop-waits-for.md#second-series) on nodes of one core, and stay for those.
 
 ## Measured
 `bench/run flood --seed 1 --nodes 4` ran in turn on a quiet machine of 32 cores without AVX-512, with heaps of 8 GiB. Every byte was right.
@@ -44,3 +44,36 @@ The 6 s of a run with dedicated hubs [were measured](what-a-hop-waits-for.md#sec
 | `cc31e5dd` | 26.2, 25.0 | 600, 582 | 1.1, 1.1 | 3.6, 3.4 | 17.4, 16.4 |
 
 **That is no gain in time or CPU.** With heaps so large, spilling cost `flood` about what the checkpoints saved. The spills did stay off the disk.
+
+## At a million objects
+**The first version failed there.** At `cc31e5dd`, `million-short` on four nodes of 8 GiB had not ended after 200 s on the quiet machine, and had written 106 GB.
+We then watched an eighth of its books, with their policies, on four nodes of 1 GiB. Each of these was a cause, or likely to be one:
+
+- A shard spilled only after 16 MiB, and a node had 60 shards. That alone filled the room that deep queues leave. It is now 4 MiB.
+- A node stopped spilling when it asked for a commit. It then stopped its objects, its books' queues grew, those took its room, and it asked again at once.
+- The books share a few nodes, so an eighth of a heap was two periods of their inflow. Claims take as much room queued as logged, so the bound became a quarter.
+  Local nodes also get their whole share of the machine's memory, where they had 8 GiB at most.
+- Half of the room was kept for the wait for a commit, which the disk can now take.
+
+**Checkpoints at a trough.** A book's queue rises until its slowest policy's mark comes, and then falls at once. [The stagger](staggered-checkpoints.md#what-was-tried) could wait only a second, since logs filled the heap meanwhile.
+`QueueCycle` waits for up to two of the cycles that it has seen. A first version took any halving for a trough, but that is often one period served of two.
+These are single runs of 16 periods of that eighth, on five cores of a busy machine, all with the same bytes:
+
+| | checkpoints' MB | a checkpoint's MB for the books, in mid-run | sampled core-seconds |
+| --- | --- | --- | --- |
+| halvings, and an eighth of a heap for a replay | 2,375 | 136, 221, 298, 197 | 256 |
+| all the remedies above, and no waiting | 1,703 | 218, 165, 257 | 213 |
+| **those, and troughs** | 1,153 | 91, 141 | 199 |
+
+What is left is mostly the policies, at 300 MB. Those that wait for an index hold a period's assessments in their own fields, where no count of queues shows them.
+A period's data is always somewhere, so only a wave of checkpoints that follows it from regions to policies to books would store none of it.
+
+## Under faults, on 64 machines
+`million` on 64 machines of 8 cores collapsed under the standard faults, with books' replays of 3 to 10 s. We had only its trace and one status, so the causes below are read from those.
+
+- **Hardly any epoch committed.** The group, lost after 45 s, replayed from the period that had ended after 19. A fault came every 10 s, and stopped the run for about 5.
+  The rest of 6 s began anew at each partial commit and with each leader, so calls came just before the next fault. That rest is now divided by a node's cores.
+- **A replay's queues were stored.** The group's state is 2 MB, but it took 2.5 s to checkpoint and 5.5 s to fetch: its senders' logs had come at once, and 1.4 GB were queued.
+  The next loss then cost more still. A restored shard with deep queues now waits, for up to 10 s, while they move.
+- **The hubs could take no interims,** since their size was guessed from the last image, queues and all. A sink's guess now follows its queues, so it takes one at a trough.
+- **Uploads were paced for machines of one core,** down to 256 KiB a round trip. We suspect that made commits slow. The least window now grows with the holder's cores.

@@ -65,6 +65,7 @@ final class Checkpoints {
     private long unstoredBytes;
 
     private long lastImageBytes;
+    private long lastQueuedBytes;
 
     record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
@@ -143,7 +144,8 @@ final class Checkpoints {
         return usable;
     }
 
-    void taken(Taken checkpoint) {
+    void taken(Taken checkpoint, long queuedBytes) {
+        lastQueuedBytes = queuedBytes;
         openEpoch = checkpoint.epoch();
         unsealed = checkpoint;
         lastImageBytes = checkpoint.image().newBytes();
@@ -154,8 +156,10 @@ final class Checkpoints {
         return unstoredBytes;
     }
 
-    long expectedBytes(long queuedBytes) {
-        return ifLarge(Math.max(lastImageBytes, queuedBytes));
+    /** Guesses the size of the next image. That of a {@code sink} shrinks with its queues, since it seeks their troughs. */
+    long expectedBytes(long queuedBytes, boolean sink) {
+        long servedBytes = sink ? Math.max(0, lastQueuedBytes - queuedBytes) : 0;
+        return ifLarge(Math.max(lastImageBytes - servedBytes, queuedBytes));
     }
 
     boolean canSeal() {

@@ -20,6 +20,7 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.replay.Sample;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Progress;
 import idem.engine.run.RunState;
 import idem.engine.scheduling.Demand;
@@ -49,7 +50,9 @@ public final class Shard {
     private final Pinner pinner;
     private final ReplayCheck replays;
     private final Checkpointer checkpointer;
+    private final QueueCycle queueCycle;
     private Direction.Standing standing;
+    private long calledNs;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
     public Shard(int index, RunView outlook, ShardEnvironment world, Driver driver) {
@@ -59,6 +62,7 @@ public final class Shard {
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, outlook.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
+        queueCycle = new QueueCycle(world.tuning().largeBatchBytes());
         // Its host may have missed the view of the epoch in which it got this owner.
         carryCheckpointInto(standing);
     }
@@ -127,6 +131,9 @@ public final class Shard {
             replays.follow(outlook.owners());
             carryCheckpointInto(next);
         }
+        calledNs = standing.checkpointWanted() && next.checkpointEpoch() == standing.checkpointEpoch()
+                ? calledNs
+                : slices.enteredNs();
         standing = next;
     }
 
@@ -225,6 +232,16 @@ public final class Shard {
                 && parts.incarnation <= standing.checkpointEpoch();
     }
 
+    /** Says whether a checkpoint that is due would be much smaller a little later. */
+    public boolean awaitsShortQueues() {
+        return sendsLittle() && queueCycle.isWorthWaiting(calledNs, slices.enteredNs());
+    }
+
+    /** Says whether it can run on before its checkpoint, which must hold whatever it sends to those that have taken theirs. */
+    public boolean sendsLittle() {
+        return checkpointer.sendsLittle();
+    }
+
     public void checkpointIfDue() {
         checkpointer.takeIfDue(standing, isCheckpointDue());
         slices.turnToMessages();
@@ -280,6 +297,7 @@ public final class Shard {
         replays.review();
         slices.leave();
         checkpointer.reviewMoveStall();
+        queueCycle.observe(queuedBytes(), slices.enteredNs());
     }
 
     /** Gives up whatever is being stored. */
@@ -388,7 +406,7 @@ public final class Shard {
 
     /** Guesses the {@link #unstoredBytes} of the next checkpoint. */
     public long expectedImageBytes() {
-        return checkpointer.checkpoints.expectedBytes(queuedBytes());
+        return checkpointer.checkpoints.expectedBytes(queuedBytes(), sendsLittle());
     }
 
     /** Estimates how long a replay from the latest checkpoint that another node has would take. */
@@ -468,6 +486,7 @@ public final class Shard {
         parts.sends.allowSlack(standing.slackWords());
         enter();
         parts.meter.start(slices.enteredNs());
+        queueCycle.start(slices.enteredNs(), parts.incarnation > ExecutionState.FIRST_INCARNATION);
     }
 
     private String describe(Channel channel) {
