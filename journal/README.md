@@ -133,6 +133,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [wide-merges](wide-merges.md): why a merge of 12,000 senders was five times as dear, and the sort that uses all of a node's cores.
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
+- [network-jit-and-heap](network-jit-and-heap.md): what TLS, fewer writes, the JIT's thresholds and the young generation's size gain or cost.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.

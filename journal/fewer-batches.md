@@ -27,3 +27,5 @@ Each channel came due by itself, about every twelfth period, so nearly every tur
 - *Larger windows* would loosen the bound on memory.
 - *Holding credit back* until more is due needs a timer, or a proof that no sender waits for it.
 - **Giving it early** needs neither. A channel that has consumed half of what makes it due joins a list for its sender's shard, and all on that list get credit when the first is due. No credit leaves later than it did.
+
+COUNTS

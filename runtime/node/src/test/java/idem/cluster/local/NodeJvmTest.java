@@ -18,8 +18,10 @@ class NodeJvmTest {
         assertThat(NodeJvm.options(16_384, 8, false, List.of()))
                 .contains("-XX:NewSize=512m", "-XX:MaxNewSize=2048m")
                 .doesNotContain("-XX:-UseAdaptiveSizePolicy");
-        assertThat(NodeJvm.options(16_384, 8, true, List.of())).contains("-XX:NewSize=2048m", "-XX:-UseAdaptiveSizePolicy");
-        assertThat(NodeJvm.options(2048, 4, false, List.of())).contains("-XX:NewSize=256m", "-XX:-UseAdaptiveSizePolicy");
+        assertThat(NodeJvm.options(16_384, 8, true, List.of()))
+                .contains("-XX:NewSize=2048m", "-XX:-UseAdaptiveSizePolicy");
+        assertThat(NodeJvm.options(2048, 4, false, List.of()))
+                .contains("-XX:NewSize=256m", "-XX:-UseAdaptiveSizePolicy");
     }
 
     @Test
