@@ -28,4 +28,4 @@ Each channel came due by itself, about every twelfth period, so nearly every tur
 - *Holding credit back* until more is due needs a timer, or a proof that no sender waits for it.
 - **Giving it early** needs neither. A channel that has consumed half of what makes it due joins a list for its sender's shard, and all on that list get credit when the first is due. No credit leaves later than it did.
 
-COUNTS
+Counted again over a whole run, credit was 8% of the batches. Its gain in time was not measured alone.
