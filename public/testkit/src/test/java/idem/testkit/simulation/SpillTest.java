@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
@@ -30,6 +31,24 @@ class SpillTest {
         assertThat(commitsOf(with)).isLessThan(commitsOf(without) / 3);
         assertThat(mostOf(with, "peak_backlog_bytes")).isLessThan(LIMIT_BYTES + LIMIT_BYTES / 8);
         assertThat(with.cluster.nodes).allMatch(node -> node.spills.usedBytes() == 0);
+    }
+
+    @Test
+    void logsOfEightTimesTheLimitStopNoObject() {
+        Script script = withQuota(QUOTA_BYTES);
+        script.runUntil(
+                () -> script.cluster.nodes.stream().anyMatch(node -> node.spills.usedBytes() > 8 * LIMIT_BYTES));
+
+        assertThat(mostOf(script, "peak_backlog_bytes")).isLessThan(LIMIT_BYTES);
+    }
+
+    @Test
+    @OpenBug(name = "spilling-node-waits-for-a-commit", symptom = "the backlog", sometimes = true)
+    void norDoLongerOnes() {
+        Script script = withQuota(QUOTA_BYTES);
+        var _ = finish(script);
+
+        assertThat(mostOf(script, "peak_backlog_bytes")).as("the backlog").isLessThan(LIMIT_BYTES);
     }
 
     @Test

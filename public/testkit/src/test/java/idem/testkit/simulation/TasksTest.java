@@ -35,6 +35,8 @@ class TasksTest {
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
+    private record Times(long resumedNs, long[] savedNs) {}
+
     /** Who may borrow the worker's tasks. */
     private enum Borrowers {
         NOBODY,
@@ -59,6 +61,20 @@ class TasksTest {
         long[] aloneNs = timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false);
         assertThat(stalledNs[LAST_STEPS / 2]).as(LOST).isLessThan(aloneNs[LAST_STEPS / 2] - STALL_NS);
         assertThat(stalledNs[LAST_STEPS - 1]).as(LOST).isLessThan(aloneNs[LAST_STEPS - 1] - STALL_NS);
+    }
+
+    /** The last tasks can't begin until the stall ends. Beyond their time on three nodes, a quarter of the stall may be lost, as above. */
+    @Test
+    void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower() {
+        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false);
+        long taskNs = (aloneNs[LAST_STEPS - 1] - aloneNs[0]) / (LAST_STEPS - 1);
+        int lateTasks = STEPS - (STEPS / 4 + STEPS / 2 + 1);
+
+        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false);
+
+        assertThat(stalled.savedNs()[LAST_STEPS - 1] - stalled.resumedNs())
+                .as(LOST)
+                .isLessThan(Math.ceilDiv(lateTasks, 3) * taskNs + STALL_NS / 4);
     }
 
     @Test
@@ -154,6 +170,10 @@ class TasksTest {
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
     private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
+        return timesOf(lag, stallNs, borrowers, shortcuts).savedNs();
+    }
+
+    private static Times timesOf(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
         // Two nodes get twice the work, so that the tasks ahead can fill the stall as they do for one.
         int work = borrowers == Borrowers.ALL_BUT_THE_CLOCKS_NODE ? 2 * WORK : WORK;
         var script = paced(Workload.sized(Paced.class, "lag=" + lag, "work=" + work), 3, 3, shortcuts);
@@ -169,13 +189,14 @@ class TasksTest {
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
         clock.pause();
         script.cluster.timeline.after(stallNs, clock::resume);
+        long resumedNs = script.cluster.timeline.nowNs() + stallNs;
         long[] savedNs = new long[LAST_STEPS];
         for (int i = 0; i < LAST_STEPS; i++) {
             script.runUntilSaved(STEPS - LAST_STEPS + 1 + i);
             savedNs[i] = script.cluster.timeline.nowNs();
         }
         assertThat(script.finish().violations()).isEmpty();
-        return savedNs;
+        return new Times(resumedNs, savedNs);
     }
 
     /** Two objects that each start a long task which they never read, and then wait for another. */
