@@ -64,6 +64,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computes nothing again if a voter's log has it as finished (open).
+- [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
@@ -121,6 +122,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [leader-whose-syncs-hang-stays](leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lease-from-before-the-first-mark-is-dropped](lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
+- [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [log-pages-out-of-order](log-pages-out-of-order.md): A half-written log entry cost the seat if its later page reached the disk first.
 - [lone-founder-rolled-back-simulated](lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
@@ -142,6 +144,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [many-halts-starve-the-leader](many-halts-starve-the-leader.md): Many halted objects kept each leader out of memory.
 - [members-resolved-unlike-the-jvm](members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
+- [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
 - [move-drops-work-done-ahead](move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
 - [moved-founder-never-joins](moved-founder-never-joins.md): A founder that moved had a seat, and never joined.
 - [moved-object-waits-for-a-dropped-array](moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
@@ -203,6 +206,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-on-a-new-build-deletes-results](recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
 - [recover-skips-a-run-in-the-backup](recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
+- [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
@@ -263,6 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
+- [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
 - [stack-overflow-pins-the-worker](stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.

@@ -1,8 +1,8 @@
 package idem.cluster.index;
 
 import idem.cluster.ledger.IndexProgress;
+import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
-import idem.cluster.transport.RunSerial;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,12 +22,12 @@ final class Knowledge {
     private final Set<String> outOfTurn = new HashSet<>();
 
     private long number;
-    private RunSerial serial = RunSerial.NONE;
+    private Lifecycle lifecycle = Lifecycle.NONE;
     private int resultsAtStop = Integer.MAX_VALUE;
 
     synchronized void add(RunListing listing, boolean inTurn) {
         number = Math.max(number, listing.number());
-        serial = serial.isKnown() ? serial : listing.lifecycle().serial();
+        lifecycle = lifecycle.merge(listing.lifecycle());
         for (SavedResult result : listing.confirmed()) {
             if (results.add(result.name()) && !inTurn) {
                 outOfTurn.add(result.name());
@@ -57,8 +57,8 @@ final class Knowledge {
         }
     }
 
-    synchronized RunSerial serial() {
-        return serial;
+    synchronized Lifecycle lifecycle() {
+        return lifecycle;
     }
 
     synchronized List<SavedResult> notYetConfirmed(List<SavedResult> saved) {
@@ -69,7 +69,7 @@ final class Knowledge {
         boolean stopped = results.size() >= resultsAtStop;
         return new IndexProgress(
                 number,
-                serial,
+                lifecycle.serial(),
                 results.size(),
                 Set.copyOf(outOfTurn),
                 stopped,

@@ -221,7 +221,18 @@ public final class ResultIndex implements ResultNames {
             unreadable = reading.unreadable();
         }
         IndexSummary summary = summary();
-        return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole(), tombstones);
+        return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole(), tombstones, holds());
+    }
+
+    private List<Request.Hold> holds() {
+        List<Request.Hold> holds = new ArrayList<>();
+        knowledge.forEach((identity, run) -> {
+            Lifecycle known = run.lifecycle();
+            if (known.isHeld()) {
+                holds.add(new Request.Hold(identity, known.hold(), known.holdChangedAtMs()));
+            }
+        });
+        return holds;
     }
 
     public IndexSummary summary() {
@@ -291,7 +302,7 @@ public final class ResultIndex implements ResultNames {
 
     private void forgetDeletedRuns() {
         knowledge.forEach((identity, run) -> {
-            if (tombstones.cover(identity, run.serial())) {
+            if (tombstones.cover(identity, run.lifecycle().serial())) {
                 knowledge.remove(identity);
                 positions.remove(identity);
                 needsCompacting = true;

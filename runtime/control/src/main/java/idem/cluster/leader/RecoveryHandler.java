@@ -110,6 +110,14 @@ final class RecoveryHandler {
             return term.commitLarge(new Entry.AddTombstones(request.tombstones()))
                     .thenCompose(_ -> updateIndex(request));
         }
+        for (Request.Hold hold : request.holds()) {
+            if (ledger.runWithIdentity(hold.identity())
+                    .filter(run -> run.lifecycle().holdChangedAtMs() < hold.atMs())
+                    .isPresent()) {
+                return term.commitLarge(new Entry.Hold(hold.identity(), hold.reason(), hold.atMs()))
+                        .thenCompose(_ -> updateIndex(request));
+            }
+        }
         return term.loop().offload(() -> {
             reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
             return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted);

@@ -23,10 +23,10 @@ public record IndexProgress(
         boolean stopped,
         Set<String> unconfirmed,
         Set<String> disputed) {
-    /** A run whose end is not known is given its unconfirmed results too, marked as such. */
+    /** A run whose end is not known is given its unconfirmed results too, marked as such. A twin is given none. */
     public boolean exceeds(RunRecord run) {
         return surelyExceeds(run)
-                || (run.cutShort() && lacksAny(run, unconfirmed))
+                || (run.cutShort() && !run.isTwin() && lacksAny(run, unconfirmed))
                 || (run.state().phase() != Phase.FINISHED && lacksAny(run, disputed));
     }
 

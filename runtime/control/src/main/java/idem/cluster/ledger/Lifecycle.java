@@ -24,7 +24,7 @@ public record Lifecycle(
     }
 
     /** Keeps the later of two holds or releases. */
-    Lifecycle merge(Lifecycle other) {
+    public Lifecycle merge(Lifecycle other) {
         Lifecycle later = other.holdChangedAtMs > holdChangedAtMs ? other : this;
         return new Lifecycle(serial.isKnown() ? serial : other.serial, later.hold, later.holdChangedAtMs);
     }

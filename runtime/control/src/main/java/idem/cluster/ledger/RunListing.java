@@ -99,6 +99,12 @@ public record RunListing(
         boolean isTwin = parts.stream()
                 .anyMatch(part -> part.origin != null && part.origin.checks().isTwin());
         boolean whole = isTwin || (stop != null && settled.size() >= stop.results());
+        // A part without a number may be from a submission that was never committed, and whose retry got another
+        // serial.
+        Lifecycle lifecycle = parts.stream()
+                .sorted(Comparator.comparing(part -> part.number == NO_NUMBER))
+                .map(RunListing::lifecycle)
+                .reduce(Lifecycle.NONE, Lifecycle::merge);
         return new RunListing(
                 parts.stream().mapToLong(RunListing::number).max().orElseThrow(),
                 parts.getFirst().identity,
@@ -112,7 +118,7 @@ public record RunListing(
                 distinct(parts.stream()
                         .flatMap(part -> part.unconfirmed.stream())
                         .filter(result -> !whole && !settled.contains(result.name()))),
-                parts.stream().map(RunListing::lifecycle).reduce(Lifecycle.NONE, Lifecycle::merge));
+                lifecycle);
     }
 
     /** Returns how the run stopped, but only if every result that it had saved is listed. */

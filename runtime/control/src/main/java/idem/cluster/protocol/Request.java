@@ -211,13 +211,15 @@ public sealed interface Request {
      * @param held how much the index has of each run as the leader lists it, by identity
      * @param known the most that it knows of each, from whichever history
      * @param whole whether it could all be read
+     * @param holds those of which it knows no release
      */
     record UpdateIndex(
             int node,
             Map<String, IndexUpdate.Position> held,
             Map<String, IndexProgress> known,
             boolean whole,
-            Tombstones tombstones)
+            Tombstones tombstones,
+            List<Hold> holds)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */

@@ -2,13 +2,19 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
+import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.QueuedRuns;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
@@ -110,6 +116,56 @@ class DiskInventoryTest {
         addVoter(1, QUEUE, "plan", "input");
 
         assertThat(queued()).isEmpty();
+    }
+
+    @Test
+    void aRunKeepsItsSerialThoughAnOldLogHasAnEarlierTryAtSubmittingIt() {
+        RunListing committed = acceptedBy(2).runs().getFirst().listing();
+        addUncommitted(0, acceptedBy(1));
+        add(1, committed);
+
+        assertThat(findings.runs()).extracting(run -> run.listing().lifecycle()).containsExactly(committed.lifecycle());
+    }
+
+    @Test
+    @OpenBug(name = "first-try-of-a-deleted-run-returns", symptom = "the runs that come back")
+    void norDoesSuchATryBringItBackOnceItIsDeleted() {
+        Tombstones deleted = acceptedBy(2)
+                .apply(new Entry.Advance(1, new RunCommand.Cancel()))
+                .apply(new Entry.Delete("run"))
+                .deletions()
+                .tombstones();
+        addUncommitted(0, acceptedBy(1));
+        findings.add(1, new DiskContents(List.of(), QueuedRuns.NONE, deleted, Set.of(), List.of(), 0, List.of()));
+
+        assertThat(findings.runs()).as("the runs that come back").isEmpty();
+    }
+
+    @Test
+    void whatARecoveredTwinHadStoredDoesNotAskForAnotherRecovery() {
+        Origin none = Origin.UNKNOWN;
+        var origin = new Origin(
+                "", none.jar(), "", none.inputs(), "", "", 0, RunOptions.NONE.with(Checks.CONFIRM.ofTwin("run")));
+        add(0, new RunListing(2, "twin", origin, null, List.of(), List.of(result("claim", "1"))), "1");
+        Ledger recovered =
+                Ledger.EMPTY.apply(new Entry.Restore(findings.runs().getFirst().listing()));
+
+        var onDisk = new IndexProgress(2, RunSerial.NONE, 0, Set.of(), false, Set.of("claim"), Set.of());
+
+        assertThat(onDisk.exceeds(recovered.runs().getFirst())).isFalse();
+    }
+
+    private static Ledger acceptedBy(long leadersDraw) {
+        return Ledger.EMPTY.apply(new Entry.Submit("run", Origin.UNKNOWN, SUBMITTED, leadersDraw));
+    }
+
+    /** A log is not believed about the number of a run that has not begun. */
+    private void addUncommitted(int disk, Ledger log) {
+        RunRecord run = log.runs().getFirst();
+        add(
+                disk,
+                new RunListing(
+                        RunListing.NO_NUMBER, run.identity(), null, null, List.of(), List.of(), run.lifecycle()));
     }
 
     private Stream<RunState> queued() {

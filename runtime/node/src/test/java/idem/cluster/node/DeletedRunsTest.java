@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.ClusterStatus;
@@ -94,6 +95,32 @@ class DeletedRunsTest {
 
             cluster.awaitStatus(
                     status -> status.runs().isEmpty() && status.forgotten().isEmpty());
+        }
+    }
+
+    @Test
+    void aDiskThatARecoveryMissedRepeatsAHoldToo() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            LeavingDisksTest.squares(cluster);
+            List<Address> nodes = cluster.addresses();
+            cluster.kill(nodes);
+            Path backup = cluster.backUp(nodes.getFirst());
+            cluster.start(nodes);
+            String run = cluster.awaitSettled(3).runs().getFirst().identity();
+            cluster.client.hold(run, "audit");
+            InProcessCluster.await(() -> ResultIndex.read(DataFolder.indexIn(cluster.data(nodes.get(2))))
+                    .anyMatch(listing -> listing.lifecycle().isHeld()));
+            cluster.kill(nodes);
+            cluster.restore(nodes.getFirst(), backup);
+            cluster.start(nodes.subList(0, 1));
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("");
+
+            cluster.start(nodes.subList(1, 3));
+
+            cluster.awaitStatus(status -> status.runs().getFirst().hold().equals("audit"));
+            assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("is held");
+            cluster.client.hold(run, "");
+            cluster.client.delete(run);
         }
     }
 
