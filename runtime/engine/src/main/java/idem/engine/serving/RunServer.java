@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves flat requests in the loop that was generated for their method, until one needs more than a plain call. */
 final class RunServer extends OpenRun {
+    /** Rows of up to so many words are still in a core's own cache when they have been sorted. */
+    private static final int MOST_CACHED_WORDS = 64 << 10;
+
+    /** Keeps the JIT from leaving the reads of {@link #prefetchRows} out. */
+    @SuppressWarnings("unused")
+    private int prefetched;
 
     private final @Nullable TapeWriter tapes;
     private ActiveObject object;
@@ -36,6 +42,9 @@ final class RunServer extends OpenRun {
         strand = running;
         receiver.interrupted = false;
         open(inbox, mostRequests);
+        if (inbox.isSorted() && array().length > MOST_CACHED_WORDS) {
+            prefetchRows();
+        }
         long before = receiver.served;
         Throwable failure = null;
         try {
@@ -83,5 +92,15 @@ final class RunServer extends OpenRun {
                 tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
             }
         }
+    }
+
+    /** Sorted requests lie scattered. The processor overlaps the cache misses of this loop, as it can't those of the program's. */
+    private void prefetchRows() {
+        int[] words = array();
+        int sum = 0;
+        for (int at = first(); hasRequestAt(at); at += step()) {
+            sum += words[rowAt(at)];
+        }
+        prefetched = sum;
     }
 }
