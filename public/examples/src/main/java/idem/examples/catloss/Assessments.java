@@ -14,7 +14,6 @@ final class Assessments {
     /** Intensities, until {@link #sample} turns each into a share of the policy's value. */
     private double[] amounts;
 
-    private long[] hashes = {};
     private int count;
 
     Assessments(Future<Double> index, int expectedCount) {
@@ -38,21 +37,15 @@ final class Assessments {
     }
 
     void sample(Sampler sampler) {
-        hashes = new long[count];
         for (int i = 0; i < count; i++) {
             amounts[i] = sampler.damage(events[i], amounts[i]);
-            hashes[i] = sampler.streamOf(events[i]);
         }
     }
 
     void claim(Claimant claimant) {
         double periodIndex = index.get();
         for (int i = 0; i < count; i++) {
-            amounts[i] = claimant.settle(hashes[i], years[i], periodIndex, amounts[i]);
-            hashes[i] = claimant.trail();
-        }
-        for (int i = 0; i < count; i++) {
-            claimant.send(events[i], years[i], amounts[i], hashes[i]);
+            claimant.claim(events[i], years[i], periodIndex, amounts[i]);
         }
     }
 

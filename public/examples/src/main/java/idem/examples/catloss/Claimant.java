@@ -19,12 +19,6 @@ final class Claimant {
 
     /** Takes the damage as a share of the policy's value. */
     void claim(int event, int year, double index, double share) {
-        double loss = settle(sampler.streamOf(event), year, index, share);
-        send(event, year, loss, trail);
-    }
-
-    /** Returns the loss that the cover leaves of a damage, and adds it to the {@link #trail}. */
-    double settle(long stream, int year, double index, double share) {
         if (year != currentYear) {
             currentYear = year;
             remaining = cover.annualLimit();
@@ -32,17 +26,9 @@ final class Claimant {
         double groundUp = (cover.value() * index) * share;
         double loss = Math.min(Math.min(Math.max(groundUp - cover.deductible(), 0), cover.limit()), remaining);
         remaining -= loss;
-        trail = mix(trail + stream + Double.doubleToLongBits(loss));
-        return loss;
-    }
-
-    long trail() {
-        return trail;
-    }
-
-    void send(int event, int year, double loss, long trailAfter) {
+        trail = mix(trail + sampler.streamOf(event) + Double.doubleToLongBits(loss));
         if (loss > 0) {
-            book.claim(event, year, loss, trailAfter);
+            book.claim(event, year, loss, trail);
         }
     }
 
