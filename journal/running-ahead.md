@@ -54,5 +54,6 @@ A shard takes no mail while its turn runs on, for up to 64 ms. `night`'s perils 
 ## Small things that were tried
 | idea | a pair | verdict |
 | --- | --- | --- |
-| Reading sorted rows ahead of serving them (`e888e79c`) | a book of 12,000 policies: 30 to 25 ns a claim | Dropped for [a sort that puts them in order](wide-merges.md). |
+| Reading sorted rows ahead of serving them | million, twice: the books' serving from 11.5 to 9.9 ns, and from 10.1 to 7.5 | Kept, since [the sort](wide-merges.md) puts only the largest rounds in order. |
+| A policy settles all of a period's losses, and then sends them (`4a1acdb3`) | million, twice: claiming from 11.3 to 15.3 and 15.0 ns | Dropped. The first loop got a kernel, though nearly all of it depends on the iteration before. |
 | Forcing the JIT to inline stubs | flood: the regions from 6.6 to 5.0 ns, but 118 to 122 in all | dropped |
