@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TasksTest {
     private static final int STEPS = 60;
+    private static final int WORK = 2_000;
     private static final int LAST_STEPS = 15;
     private static final long STALL_NS = SECOND * 3 / 4;
     private static final String LOST = "the time after a stall";
@@ -34,8 +35,15 @@ class TasksTest {
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
     private record Loss(long medianNs, long lastNs) {}
 
+    /** Who may borrow the worker's tasks. */
+    private enum Borrowers {
+        NOBODY,
+        ALL_BUT_THE_CLOCKS_NODE,
+        ALL
+    }
+
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true"})
+    @CsvSource({"true, false", "false, false", "false, true"})
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
         Loss inStep = timeLostToAStall(0, lending, shortcuts);
         Loss ahead = timeLostToAStall(STEPS / 2, lending, shortcuts);
@@ -44,16 +52,11 @@ class TasksTest {
         assertThat(ahead.lastNs()).as(LOST).isLessThan(inStep.lastNs() / 4);
     }
 
-    /**
-     * The node that stalls does a third of the tasks, so a third of the stall is lost however far the others work ahead. If they
-     * did not, the whole stall would be, and lending would no longer make up for it twice over.
-     */
+    /** Three nodes are through the tasks ahead before the stall ends, so some of it is lost. Lending must make up for that twice over. */
     @Test
-    void soDoesOneThatLends() {
-        long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, true, false);
-        long[] calmNs = timesOfLastResults(STEPS / 2, 0, true, false);
-        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, false, false);
-        assertThat(stalledNs[LAST_STEPS - 1] - calmNs[LAST_STEPS - 1]).as(LOST).isLessThan(STALL_NS / 3);
+    void lendingMakesUpForTheStallOfABorrower() {
+        long[] stalledNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, false);
+        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false);
         assertThat(stalledNs[LAST_STEPS / 2]).as(LOST).isLessThan(aloneNs[LAST_STEPS / 2] - STALL_NS);
         assertThat(stalledNs[LAST_STEPS - 1]).as(LOST).isLessThan(aloneNs[LAST_STEPS - 1] - STALL_NS);
     }
@@ -133,14 +136,16 @@ class TasksTest {
     }
 
     private static void assertLendingDoesNotSlowIt(boolean shortcuts) {
-        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, true, shortcuts);
-        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, false, shortcuts);
+        long[] withNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.ALL, shortcuts);
+        long[] withoutNs = timesOfLastResults(STEPS / 2, STALL_NS, Borrowers.NOBODY, shortcuts);
         assertThat(withNs[LAST_STEPS - 1]).as(LOST).isLessThanOrEqualTo(withoutNs[LAST_STEPS - 1]);
     }
 
+    /** The node that stalls borrows nothing here, so the stall takes no core from the tasks. */
     private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts) {
-        long[] stalledNs = timesOfLastResults(lag, STALL_NS, lending, shortcuts);
-        long[] calmNs = timesOfLastResults(lag, 0, lending, shortcuts);
+        Borrowers borrowers = lending ? Borrowers.ALL_BUT_THE_CLOCKS_NODE : Borrowers.NOBODY;
+        long[] stalledNs = timesOfLastResults(lag, STALL_NS, borrowers, shortcuts);
+        long[] calmNs = timesOfLastResults(lag, 0, borrowers, shortcuts);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
@@ -148,11 +153,17 @@ class TasksTest {
     }
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
-    private static long[] timesOfLastResults(int lag, long stallNs, boolean lending, boolean shortcuts) {
-        var script = paced(Workload.sized(Paced.class, "lag=" + lag), 3, 3, shortcuts);
-        script.cluster.lost = packet -> !lending
-                && PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room;
+    private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
+        // Two nodes get twice the work, so that the tasks ahead can fill the stall as they do for one.
+        int work = borrowers == Borrowers.ALL_BUT_THE_CLOCKS_NODE ? 2 * WORK : WORK;
+        var script = paced(Workload.sized(Paced.class, "lag=" + lag, "work=" + work), 3, 3, shortcuts);
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room
+                && switch (borrowers) {
+                    case NOBODY -> true;
+                    case ALL_BUT_THE_CLOCKS_NODE -> room.node() == script.machineOf("clock").node.number;
+                    case ALL -> false;
+                };
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
@@ -221,7 +232,7 @@ class TasksTest {
                     sizes.get("steps", 1, STEPS),
                     sizes.get("lag", 0, 0),
                     sizes.get("words", 1, 1),
-                    sizes.get("work", 0, 2_000),
+                    sizes.get("work", 0, WORK),
                     clock,
                     wiring.publisher("step-*"));
             wiring.create("worker", Starter.class, worker).start();

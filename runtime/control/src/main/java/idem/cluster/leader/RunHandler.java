@@ -35,6 +35,7 @@ final class RunHandler {
     private final Term term;
     private final AwakeClock clock;
     private final VoterReconfigurer seats;
+    private final VoterIndexes indexes;
     private final RunQueue queue;
     private final Coordinators coordinators;
     private final ReplicationCheck replicationCheck;
@@ -49,6 +50,7 @@ final class RunHandler {
             Term term,
             AwakeClock clock,
             VoterReconfigurer seats,
+            VoterIndexes indexes,
             RunQueue queue,
             Coordinators coordinators,
             ReplicationCheck replicationCheck,
@@ -60,6 +62,7 @@ final class RunHandler {
         this.term = term;
         this.clock = clock;
         this.seats = seats;
+        this.indexes = indexes;
         this.queue = queue;
         this.coordinators = coordinators;
     }
@@ -98,10 +101,18 @@ final class RunHandler {
 
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
         return replicationCheck
-                .name(blobs, () -> term.commit(new Entry.Submit(submit.identity(), submit.origin(), submit.state())))
-                .thenApply(ledger -> replyTo(
-                        submit,
-                        ledger.runFor(submit.identity(), submit.origin()).orElseThrow()))
+                .name(
+                        blobs,
+                        () -> term.commit(
+                                new Entry.Submit(submit.identity(), submit.origin(), submit.state(), term.draw())))
+                .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
+                        .filter(RunRecord::isQueued)
+                        .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
+                        .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
+                .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
+                        .map(run -> replyTo(submit, run))
+                        .orElseGet(() -> new Reply.Refused(
+                                "run " + submit.identity() + " was accepted, and has since been deleted")))
                 .exceptionallyCompose(RunHandler::explain);
     }
 
@@ -181,7 +192,8 @@ final class RunHandler {
                         .mapToObj(state::ownerOf)
                         .toList(),
                 queue.placeOf(run, ledger),
-                run.ticket().attempt());
+                run.ticket().attempt(),
+                run.lifecycle().hold());
     }
 
     void close() {

@@ -142,6 +142,10 @@ public final class Directory implements DiskDirectory {
         return index.byAddress().getOrDefault(address, List.of());
     }
 
+    public synchronized List<Address> voters() {
+        return voters;
+    }
+
     @Override
     public List<Disk> live() {
         return index.live();
@@ -158,6 +162,12 @@ public final class Directory implements DiskDirectory {
         Map.Entry<Integer, NodeRecord> next = index.byDisk().ceilingEntry(disk);
         return next != null
                 && (next.getKey() != disk || next.getValue().standing().isRetired());
+    }
+
+    @Override
+    public int coresOf(int disk) {
+        NodeRecord node = index.byDisk().get(disk);
+        return node == null ? 1 : node.who().cores();
     }
 
     @Override

@@ -182,7 +182,7 @@ public final class Coordinator {
                     state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
-            scheduler.setHasHubs(!views.dedicated().isEmpty());
+            scheduler.setHubs(!views.dedicated().isEmpty(), pool.coresPerNode());
             results.seeEpoch(course);
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
@@ -271,6 +271,9 @@ public final class Coordinator {
             broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
+            if (status.exposure().ahead()) {
+                scheduler.heardAhead(node);
+            }
         }
         if (now.epoch().isComplete()) {
             decide(now);

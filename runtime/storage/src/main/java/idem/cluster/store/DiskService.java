@@ -6,6 +6,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.RequestHandler;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
 import idem.engine.run.SavedResult;
@@ -113,15 +114,15 @@ final class DiskService implements RequestHandler {
                         ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
                         : replicate(blob);
             case BlobRequest.ReplicateLayer(BlobRef layer) ->
-                layer.size() > LARGEST_LAYER_BYTES || volume.freeBytes() - layer.size() < 2 * BlobStore.HEADROOM_BYTES
+                layer.size() > LARGEST_LAYER_BYTES || volume.roomForLayers() - layer.size() < BlobStore.HEADROOM_BYTES
                         ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
-                        : replicate(layer);
+                        : replicateLayer(layer);
             case BlobRequest.Hold(List<String> hashes, long readWithinMs) ->
                 onDisk(() -> new BlobAnswer.Held(hashes.stream()
                         .filter(sha256 -> hold(sha256, readWithinMs))
                         .toList()));
-            case BlobRequest.Confirm(long run, String identity, List<SavedResult> results) ->
-                change(() -> timed(0, () -> names.confirm(run, identity, results)));
+            case BlobRequest.Confirm(long run, String identity, RunSerial serial, List<SavedResult> results) ->
+                change(() -> timed(0, () -> names.confirm(run, identity, serial, results)));
             case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
             case BlobRequest.Trim(List<DurableCopy> surplus) ->
@@ -141,6 +142,13 @@ final class DiskService implements RequestHandler {
                 ? written
                 : change(() -> timed(0, () -> names.label(label, new BlobRef(write.sha256(), write.size(), List.of()))))
                         .thenCombine(written, (named, stored) -> named.equals(DONE) ? stored : named);
+    }
+
+    private CompletableFuture<BlobAnswer> replicateLayer(BlobRef layer) {
+        return replicate(layer)
+                .thenCompose(answer -> answer.equals(DONE)
+                        ? change(() -> volume.markAsLayer(layer.sha256()))
+                        : CompletableFuture.completedFuture(answer));
     }
 
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
