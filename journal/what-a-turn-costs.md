@@ -65,3 +65,28 @@ A quiet VM of 32 cores without AVX-512, nodes of 4 GiB, `47c79f92` and `638ed3fb
 
 So they have hardly moved, and their targets are **missed.** In a profile of half of `stencil`, the JIT had 4.7 core-seconds and the workers 6.7. In one of `transpose`, the model had 2.9 of 47, the collector 14.4,
 checkpoints and their storing 8.7, and the network 4. Its state all changes in every round, so it needs fewer checkpoints, and layers whose arrays are used again.
+
+### After lone marks
+Three changes followed, each measured by one profile before and one after, on two nodes of two cores of a busy machine:
+
+| change | the workers' core-seconds |
+| --- | --- |
+| [Marks without blocks](lone-marks.md) | `auction`: 16.2 to 8.8 |
+| A large value is hashed once on a node, and not in each shard (`ValueHashes`) | 40 days of `scenarios`: futures from 5.1 to 0.6, of 18 |
+| A tight loop looks at the clock up to 16 times less often | `tree`: those looks from 1.5 to 0.3, of 24 |
+
+Then `bc2a405` and `be95c678` ran in turn on a VM of 32 cores without AVX-512, by `idem run` with nodes of 4 GiB, at the sizes of `bench/run`. These are seconds. The host was short of cores from the second `transpose` on.
+Each program gave the same bytes in all its runs, and the same receipt wherever one was printed.
+
+| program | nodes | now | beside | target |
+| --- | --- | --- | --- | --- |
+| `tree` | 8 | 4.55, 4.34, 6.58 | `bc2a405`: 2.78, 2.68, 4.32 | faster |
+| `stencil` | 8 | 6.05, 5.63, 9.70 | 4.28, 3.69, 10.65 | faster |
+| `fanout` | 8 | 3.95, 3.60, 4.84 | 2.30, 2.04, 3.86 | faster |
+| `auction` | 8 | 9.68, 9.64, 11.68 | `reference --fast`: 6.34, 6.22, 7.59 | no slower |
+| `scenarios` | 4 | 15.6, 13.7, 17.1 | the plain loop, on an earlier day: 24.7 | a third |
+| `transpose` | 4 | 27.4, stopped, 17.0 | the same: 17.2 | a third |
+
+**Every target is missed.** The stopped run had fetched all its results, but the command had not ended after 50 s, and we don't know why.
+The first three programs all lose 1.6 to 1.9 s, and a `stencil` of 97 objects lost 0.9 s in one local run. So we suspect a run's start or end, and not its turns.
+In a profile of a quarter of `transpose`, before logs spilled, its objects and their requests had under 5 core-seconds of 50. Most of the rest went on checkpoints, their copies and their garbage.
