@@ -19,6 +19,7 @@ The status, at about 270 s, shows that nothing had committed for 127 s, and node
 | An abandoned epoch's uploads went on to their ends. | They stop. | `BlobStoreTest` |
 | Half a layer from a sender that had died stayed for five minutes. | It goes with its epoch. | `BlobFolderTest` |
 | Only the leader that had seen a repaired copy in use knew it for a layer. To the next one it was an orphan, which stays for 30 minutes. A cut of a tenth has about a quarter of all layers repaired, and a leader lasts a minute. | The disk marks such copies. | `LayerRepairTest`, `BlobFolderTest` |
+| An epoch that is carried through losses keeps the layers of lost shards, and those of each earlier seal. | A layer that finds no room for 10 s fails, its epoch is abandoned, and the next one begins with that room. | `SmallDisksTest` |
 | Layers could take all but 32 MiB, and results stop at the same line. | Layers leave an eighth of what they take. A fixed reserve would have refused small runs on a laptop's full disk. | `BlobFolderTest` |
 
 A disk now holds its share of the committed checkpoints and their repairs, of any fallbacks, and of one open epoch.
@@ -45,3 +46,19 @@ and reached 1.9 GB first. An old generation of 1.5 GB gave a notice of 3 s, on t
 
 Now the notice goes by the limit, so it stands for about a fifth of the way from one full collection to the next. The standing notice had also covered long young collections, which in that probe were five to seven times as slow while the heap grew.
 So those have a forecast of their own.
+
+### Why the shards were uneven
+Besides those restarts, the faults empty ten nodes a minute. The placer gives them nothing back: the busiest node is a hub's, so by its cost no move would gain anything. And a move stalls the run as a loss does.
+So we even the nodes where shards move anyway, at a failover. That had shunned every empty node. A new leader took them all for cold, though seven in ten had only been paused or cut off, and none could take over an equal part of what was lost.
+
+`ReturnedNodesTest` plays ten minutes of such faults against the placer alone, with 20 equal shards to each of 64 nodes. These are the most shards on a node, for three seeds.
+
+| | after 3 minutes | after 10 |
+| --- | --- | --- |
+| before | 31, 33, 30 | 53, 43, 50 |
+| hosts say whether they are warm | 30, 32, 30 | 53, 43, and one stopped early |
+| or: a node with less than its share may take a shard for every two cores | 28, 29, 27 | 44, 38, 44 |
+| both | 27, 28, 27 | 38, 36, 40 |
+| both, and cold nodes come before those with 1.5 times their share | 27, 28, 27 | 34, 34, 35 |
+
+Hubs still go to warm nodes, in equal parts. None of this was timed on machines.

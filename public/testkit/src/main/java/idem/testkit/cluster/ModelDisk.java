@@ -31,6 +31,8 @@ final class ModelDisk implements RecordLog {
     /** Whether it takes no new checkpoint, which keeps a run from committing one. */
     boolean refusingLayers;
 
+    long mostLayerBytes = Long.MAX_VALUE;
+
     ModelDisk(String folder) {
         this.folder = folder;
     }
@@ -48,6 +50,14 @@ final class ModelDisk implements RecordLog {
         copy.repairedLayers.addAll(repairedLayers);
         copy.spoilt.addAll(spoilt);
         return copy;
+    }
+
+    long layerBytes() {
+        return blobs.entrySet().stream()
+                .filter(copy -> copy.getKey().shelf() instanceof RetentionClass.Checkpoint
+                        || repairedLayers.contains(copy.getKey().sha256()))
+                .mapToLong(copy -> copy.getValue().length)
+                .sum();
     }
 
     boolean hasDurable(String sha256) {

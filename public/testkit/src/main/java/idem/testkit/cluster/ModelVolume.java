@@ -49,7 +49,8 @@ final class ModelVolume implements Volume {
 
     @Override
     public void write(BlobRequest.Write write) throws IOException {
-        if (disk.refusingLayers && write.shelf() instanceof RetentionClass.Checkpoint) {
+        if ((disk.refusingLayers || write.size() > roomForLayers())
+                && write.shelf() instanceof RetentionClass.Checkpoint) {
             throw new IOException("it takes no checkpoint");
         }
         byte[] draft = write.offset() == 0 ? new byte[write.size()] : drafts.remove(write.upload());
@@ -76,7 +77,7 @@ final class ModelVolume implements Volume {
 
     @Override
     public long roomForLayers() {
-        return Long.MAX_VALUE;
+        return disk.mostLayerBytes == Long.MAX_VALUE ? Long.MAX_VALUE : disk.mostLayerBytes - disk.layerBytes();
     }
 
     @Override

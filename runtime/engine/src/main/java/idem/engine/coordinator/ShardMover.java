@@ -48,6 +48,9 @@ final class ShardMover {
         if (status.crowded()) {
             now.rebalancer().hearOfFault(nanoClock.getAsLong());
         }
+        if (status.warm()) {
+            now.rebalancer().hearWarm(node);
+        }
         now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()
                 .map(ShardLoad::shard)

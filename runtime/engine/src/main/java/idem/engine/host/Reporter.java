@@ -60,6 +60,7 @@ final class Reporter {
     private long activeNs;
     private int borrowers = Direction.Borrowers.NONE.digest();
     private double busyCores;
+    private boolean warm;
 
     Reporter(Network network, LongSupplier nanoClock, long backlogLimitBytes) {
         this.backlogLimitBytes = backlogLimitBytes;
@@ -146,6 +147,7 @@ final class Reporter {
                 .filter(Objects::nonNull)
                 .toList();
         if (!loads.isEmpty()) {
+            warm = true;
             busyCores = loads.stream()
                     .mapToDouble(load -> (double) load.busyNs() / (double) load.elapsedNs())
                     .sum();
@@ -160,6 +162,7 @@ final class Reporter {
                         reportedIdle,
                         crowded,
                         network.isSwamped(),
+                        warm,
                         backlogLimitBytes,
                         unreachable,
                         progress,

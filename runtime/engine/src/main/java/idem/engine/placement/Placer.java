@@ -28,11 +28,18 @@ final class Placer {
 
     static final int NOT_FAST = 2;
     static final int COLD = 4;
-    private static final int OVER_QUOTA = 8;
-    static final int UNPREPARED = 16;
-    static final int STRAGGLER = 32;
-    private static final int NO_ROOM = 64;
-    static final int OWN_NODE = 128;
+    private static final int OVERLOADED = 8;
+    private static final int OVER_QUOTA = 16;
+    static final int UNPREPARED = 32;
+    static final int STRAGGLER = 64;
+    private static final int NO_ROOM = 128;
+    static final int OWN_NODE = 256;
+
+    /** A cold node's replay is slow, so it is spared light shards too until the warm ones have this many times their share. */
+    private static final double MOST_SHARES = 1.5;
+
+    /** Leaves each replay a core, and another for what it receives. */
+    private static final double REFILLS_PER_CORE = 0.5;
 
     /** Bounds a search to a small part of a second. The next one goes on from where it ended. */
     private static final int MOST_SHARDS_WEIGHED = 100_000;
@@ -86,11 +93,18 @@ final class Placer {
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
     static int[] house(PlacementProblem forecast) {
-        return house(forecast, (_, _) -> 0);
+        return house(forecast, (_, _) -> 0, 0);
     }
 
-    /** As {@link #house}, with the caller's objections to each pair of a shard and a node, which count for less than memory. */
+    /**
+     * As {@link #house}, with the caller's objections to each pair of a shard and a node, which count for less than memory. A node that
+     * has little work, as after a cut, may take a few more shards. They must be replayed somewhere, so that evens the nodes without a move.
+     */
     static int[] house(PlacementProblem forecast, IntBinaryOperator objections) {
+        return house(forecast, objections, REFILLS_PER_CORE);
+    }
+
+    private static int[] house(PlacementProblem forecast, IntBinaryOperator objections, double refillsPerCore) {
         var assignment = new Assignment(forecast);
         List<Integer> homeless = IntStream.range(0, forecast.shards().size())
                 .filter(shard -> forecast.shards().get(shard).node() == NOWHERE)
@@ -102,6 +116,11 @@ final class Placer {
         long[] quotas = forecast.nodes().stream()
                 .mapToLong(node -> Math.ceilDiv((long) homeless.size() * node.cores(), cores))
                 .toArray();
+        int[] housed = new int[quotas.length];
+        double meanShare = forecast.shards().stream()
+                        .mapToDouble(PlacementProblem.Shard::work)
+                        .sum()
+                / cores;
         for (int shard : homeless) {
             PlacementProblem.Shard needs = forecast.shards().get(shard);
             // A hub sets the pace, so it needs a fast node more than an idle one.
@@ -109,8 +128,14 @@ final class Placer {
             int best = 0;
             int bestFlaws = Integer.MAX_VALUE;
             for (int node = 0; node < quotas.length; node++) {
+                boolean wantsMore = !needs.hub()
+                        && assignment.share(node, needs.work()) <= meanShare
+                        && housed[node] + 1
+                                <= refillsPerCore * forecast.nodes().get(node).cores();
+                boolean overloaded = !needs.hub() && assignment.share(node, 0) > MOST_SHARES * meanShare;
                 int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : NO_ROOM)
-                        + (quotas[node] > 0 ? 0 : OVER_QUOTA)
+                        + (housed[node] < quotas[node] || wantsMore ? 0 : OVER_QUOTA)
+                        + (overloaded ? OVERLOADED : 0)
                         + objections.applyAsInt(shard, node);
                 if (flaws < bestFlaws
                         || (flaws == bestFlaws && assignment.share(node, pace) < assignment.share(best, pace))) {
@@ -119,7 +144,7 @@ final class Placer {
                 }
             }
             assignment.put(shard, best);
-            quotas[best]--;
+            housed[best]++;
         }
         return assignment.nodes();
     }

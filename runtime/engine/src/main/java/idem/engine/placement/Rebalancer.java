@@ -103,10 +103,6 @@ public final class Rebalancer {
     public void hear(int node, long roomBytes, List<ShardLoad> shards, long nowNs) {
         roomBytesByNode.put(node, roomBytes);
         shards.forEach(load -> stallSeconds[load.shard()] = (double) load.moveStallNs() / 1e9);
-        if (!shards.isEmpty()) {
-            warm.set(node);
-        }
-
         unmeasured.add(new LoadEstimator.Sample(node, shards));
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
@@ -131,6 +127,11 @@ public final class Rebalancer {
                 .flatMap(Collection::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** Hears that a node has run some of the shards, though it may have lost them to a pause or a cut before this leader's time. */
+    public void hearWarm(int node) {
+        warm.set(node);
     }
 
     /** Hears how much memory each shard's state took at its checkpoint. */

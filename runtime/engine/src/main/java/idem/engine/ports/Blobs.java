@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 public interface Blobs {
     /**
      * Stores a layer, which matters only until later ones replace it. Completes once it is synced on a quorum of
-     * machines, and waits for room if too few have any.
+     * machines. If too few have room, it waits a while, and then fails with {@link DisksFullException}.
      */
     CompletableFuture<BlobRef> putCheckpoint(int epoch, byte[] content);
 
-    /** Stores a blob for good, completing as {@link #putCheckpoint} does. It is repaired once a run's state names it. */
+    /** Stores a blob for good, completing as {@link #putCheckpoint} does, but waits for room without limit. It is repaired once a run's state names it. */
     CompletableFuture<BlobRef> putDurable(byte[] content);
 
     /** Stores a result as {@link #putDurable} does. A store may keep the name beside it. */

@@ -29,6 +29,7 @@ public sealed interface Report {
      * @param idle whether nothing has moved there lately; a hint that it is worth looking for the end
      * @param crowded whether it needs an epoch to commit soon, to free memory
      * @param swamped whether so much is arriving there that answers may be late
+     * @param warm whether it has ever run some of the shards, and so has compiled the program
      * @param backlogLimitBytes how much may pile up there before its objects wait for a commit
      * @param unreachable the nodes that its shards are waiting for, and that have long been silent
      * @param loads of the shards that have run for long enough since the last report
@@ -43,7 +44,7 @@ public sealed interface Report {
             boolean idle,
             boolean crowded,
             boolean swamped,
-
+            boolean warm,
             long backlogLimitBytes,
             List<Integer> unreachable,
             Progress progress,
@@ -104,7 +105,7 @@ public sealed interface Report {
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
 
-    /** A shard will store no checkpoint of {@code epoch}, since too much of its logs is in flight. It can store a later one. */
+    /** A shard will store no checkpoint of {@code epoch}, since too much of its logs is in flight, or the disks are full. It can store a later one. */
     record CheckpointDeclined(int epoch) implements Report {}
 
     /** Every disk that held part of the shard's checkpoint has said that it lacks it, or has been retired. */

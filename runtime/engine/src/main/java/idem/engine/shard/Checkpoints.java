@@ -7,6 +7,7 @@ import idem.engine.checkpoint.NewLayers;
 import idem.engine.futures.DeferredValues;
 import idem.engine.futures.FutureName;
 import idem.engine.links.Links;
+import idem.engine.ports.DisksFullException;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.snapshot.Image;
@@ -227,10 +228,14 @@ final class Checkpoints {
         if (links.spilledBytesToSeal() <= world.tuning().queueBytes()) {
             return false;
         }
+        decline();
+        return true;
+    }
+
+    private void decline() {
         stored = null;
         unstoredBytes = 0;
         driver.declined(openEpoch);
-        return true;
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -272,6 +277,12 @@ final class Checkpoints {
         var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
                     if (openEpoch != epoch) {
+                        return;
+                    }
+                    if (failure != null && failure.getCause() instanceof DisksFullException) {
+                        // That frees what lost shards and earlier seals have left, and the next checkpoints may be
+                        // smaller.
+                        decline();
                         return;
                     }
                     if (failure != null) {

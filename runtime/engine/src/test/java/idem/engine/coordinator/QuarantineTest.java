@@ -82,6 +82,7 @@ class QuarantineTest {
                 false,
                 false,
                 swamped,
+                true,
                 0,
                 unreachable,
                 Progress.NONE,

@@ -146,6 +146,9 @@ final class ModelRun {
                             .withMoveStall(stallNs[shard]));
                 }
             }
+            if (!loads.isEmpty()) {
+                rebalancer.hearWarm(member.node());
+            }
             rebalancer.hear(member.node(), roomBytes, loads, nowNs);
         }
     }

@@ -3,6 +3,7 @@ package idem.cluster.store;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.DisksFullException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Put {
     private static final long FIRST_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long UNWRITABLE_RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LAYER_WAITS_FOR_ROOM_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
     private final Disks disks;
@@ -41,6 +43,7 @@ final class Put {
     private final Operation<BlobRef> operation;
     private final Consumer<String> onShortage;
     private final CompletableFuture<Boolean> fullyHeld = new CompletableFuture<>();
+    private final long beganNs;
     private long patienceNs;
     private boolean wasShort;
     private @Nullable BlobRef stored;
@@ -49,7 +52,7 @@ final class Put {
      * Begins at once.
      *
      * @param candidates the disks to try, best first; it asks again whenever it needs another
-     * @param onShortage is told, once, if too few disks have room. The put waits for room unless that ends it.
+     * @param onShortage is told, once, if too few disks have room. The put waits for room unless that ends it, though a layer waits only for a while.
      */
     Put(
             Operation<BlobRef> operation,
@@ -63,6 +66,7 @@ final class Put {
         this.candidates = candidates;
         this.onShortage = onShortage;
         this.patienceNs = FIRST_PATIENCE_NS + content.syncAllowanceNs();
+        beganNs = disks.loop().nanoTime();
         operation.atEnd(this::stopIfAbandoned);
         reviewRegularly();
     }
@@ -105,6 +109,10 @@ final class Put {
                     disks.loop().after(Duration.ofNanos(patienceNs).plus(Timeouts.RETRY), this::giveUpOnStalls);
             var _ = fullyHeld.thenRun(stall::cancel);
             return;
+        }
+        noteRefusals();
+        if (content.shelf() instanceof RetentionClass.Checkpoint && hasLongLackedRoom(quorum)) {
+            throw new DisksFullException(refusals.firstEntry().getValue());
         }
         Optional<String> shortage = wasShort ? Optional.empty() : shortage(quorum);
         shortage.ifPresent(onShortage);
@@ -157,10 +165,23 @@ final class Put {
                 || (earlier.state() == Upload.State.UNWRITABLE && earlier.idleNs() > UNWRITABLE_RETRY_NS);
     }
 
+    private void noteRefusals() {
+        inState(Upload.State.UNWRITABLE).forEach(upload -> refusals.put(upload.disk(), upload.why()));
+        uploads.values().stream().filter(Upload::isAccepted).map(Upload::disk).forEach(refusals::remove);
+    }
+
+    /** Disks that are away don't count, since they may stay away. */
+    private boolean hasLongLackedRoom(CopyRule quorum) {
+        return !refusals.isEmpty()
+                && disks.loop().nanoTime() - beganNs > LAYER_WAITS_FOR_ROOM_NS
+                && !quorum.isMetBy(disks.directory().live().stream()
+                        .filter(disk -> !refusals.containsKey(disk))
+                        .map(Disk::id)
+                        .toList());
+    }
+
     /** Says why, if so many disks have refused the blob that the rest are no quorum. */
     private Optional<String> shortage(CopyRule quorum) {
-        inState(Upload.State.UNWRITABLE).forEach(upload -> refusals.put(upload.disk(), upload.why()));
-        inState(Upload.State.SYNCED).map(Upload::disk).forEach(refusals::remove);
         return refusals.isEmpty()
                 ? Optional.empty()
                 : quorum.shortage(

@@ -25,6 +25,7 @@ final class Upload {
     private State state = State.SENDING;
     private int sentBytes;
     private boolean queued;
+    private boolean accepted;
     private long progressNs;
     private String why = "";
 
@@ -45,6 +46,11 @@ final class Upload {
 
     State state() {
         return state;
+    }
+
+    /** Says whether the disk's latest answer was that it had stored a piece. */
+    boolean isAccepted() {
+        return accepted;
     }
 
     /** Says why the disk is unwritable. */
@@ -92,7 +98,8 @@ final class Upload {
             return;
         }
         progressNs = disks.loop().nanoTime();
-        if (answer instanceof BlobAnswer.Done && sentBytes < content.bytes().length) {
+        accepted = answer instanceof BlobAnswer.Done;
+        if (accepted && sentBytes < content.bytes().length) {
             sendNext();
             return;
         }
@@ -101,7 +108,7 @@ final class Upload {
             disks.shun(disk);
             state = State.UNWRITABLE;
         } else {
-            state = answer instanceof BlobAnswer.Done ? State.SYNCED : State.UNANSWERED;
+            state = accepted ? State.SYNCED : State.UNANSWERED;
         }
         onEnd.run();
     }
