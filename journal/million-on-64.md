@@ -62,3 +62,6 @@ So we even the nodes where shards move anyway, at a failover. That had shunned e
 | both, and cold nodes come before those with 1.5 times their share | 27, 28, 27 | 34, 34, 35 |
 
 Hubs still go to warm nodes, in equal parts. None of this was timed on machines.
+
+## Second run
+**Question.** With those remedies, and [checkpoints at a trough](spilling-the-logs.md#under-faults-on-64-machines), does it finish, and how long does each fault stop it?
