@@ -63,5 +63,16 @@ So we even the nodes where shards move anyway, at a failover. That had shunned e
 
 Hubs still go to warm nodes, in equal parts. None of this was timed on machines.
 
+### The remedies on processes
+Seven nodes shared three cores of a busy machine, under the standard faults, and we sampled the fullest folder of blobs every 5 s. Each row is one run, and the old build was not run beside it.
+
+| work | heaps | outcome | the fullest disk |
+| --- | --- | --- | --- |
+| `medium` | 1,500 MiB | the right bytes in 73 s, through five faults | 159 MiB at most |
+| `million-short --every=25 --set samples=4` | 1,700 MiB | about 8 of 42 results when it was stopped at 420 s | between 248 and 713 MiB from 75 s on |
+
+The second did not keep up with its faults. Replays and epochs took longer than the 10 s between two, the leader changed without cause, and nodes ran out of heap at least four times. Its disks stayed bounded all the same:
+at the end they held layers of only two committed epochs and the open one, which was the 85th. A four-hundredth of `million` did not fit in heaps of 1 GiB at all, since a cut keeps all the events.
+
 ## Second run
 **Question.** With those remedies, and [checkpoints at a trough](spilling-the-logs.md#under-faults-on-64-machines), does it finish, and how long does each fault stop it?
