@@ -126,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lone-founder-rolled-back-simulated](lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](lone-founder-second-history.md): A founder's old disk began a second history.
 - [lone-voter-waits-for-a-removed-partner](lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
+- [long-call-makes-its-node-seem-idle](long-call-makes-its-node-seem-idle.md): A node in a long call seemed idle, and was given a lost shard.
 - [long-call-stops-all-saves-after-a-kill](long-call-stops-all-saves-after-a-kill.md): One object in a long call stopped all of a run's saves after any kill.
 - [long-delay-keeps-the-cluster-unsettled](long-delay-keeps-the-cluster-unsettled.md): With 3 s of delay each way, a node could never join.
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.

@@ -60,8 +60,12 @@ final class ReplayCheckProxy {
         ticksInCall.setRelease(0);
     }
 
+    boolean isInLongCall() {
+        return ticksInCall.get() >= TICKS_IN_LONG_CALL;
+    }
+
     ReplayAgreement agreementOf(Shard running) {
-        if (ticksInCall.get() >= TICKS_IN_LONG_CALL) {
+        if (isInLongCall()) {
             List<Owner> latest = owners;
             int epoch = Owner.latestIncarnation(latest);
             if (epoch > ExecutionState.FIRST_INCARNATION

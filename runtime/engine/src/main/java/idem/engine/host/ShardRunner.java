@@ -225,7 +225,9 @@ final class ShardRunner implements Driver, Contention.Contender {
     @Nullable
     ShardLoad takeLoad(long nowNs) {
         Shard running = shard;
-        return running == null ? null : running.takeLoad(nowNs, deniedNs);
+        ShardLoad load = running == null ? null : running.takeLoad(nowNs, deniedNs);
+        // A turn is counted only when it ends. Until then its node would seem idle, and be given shards that it can't start.
+        return load != null && replayCheckProxy.isInLongCall() ? load.inLongCall() : load;
     }
 
     /** Says what the shard is using a core for, or null if it has none. */

@@ -23,6 +23,11 @@ public record ShardLoad(
         this(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, 0);
     }
 
+    /** Returns the load of a shard in a call that can't be suspended, which holds a core and would be lost by a move. */
+    public ShardLoad inLongCall() {
+        return new ShardLoad(shard, elapsedNs, elapsedNs, receivingNs, steps, lendableNs, traffic, Long.MAX_VALUE);
+    }
+
     public ShardLoad withMoveStall(long stallNs) {
         return new ShardLoad(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, stallNs);
     }
