@@ -77,11 +77,14 @@ public record PlacementOrder(
         long workerShards =
                 Arrays.stream(fed).filter(shard -> roleOf[shard] == Role.WORKER).count();
         double roomPerFeeder = HUB_ROOM * (double) workerShards / (double) allFeeders;
+        double centralRoom = CENTRAL_ROOM * (double) workerShards / Math.max(1, central.length);
+        // Among few shards, room that was rounded up from nothing would push a whole shard onto another node.
+        int centralWeight = centralRoom < 1 ? 0 : (int) Math.round(centralRoom);
         int[] line = IntStream.concat(IntStream.of(central), IntStream.of(fed)).toArray();
         int[] weights = IntStream.of(line)
                 .map(shard -> switch (roleOf[shard]) {
                     case WORKER -> 1;
-                    case CENTRAL -> (int) Math.round(CENTRAL_ROOM * (double) workerShards / central.length);
+                    case CENTRAL -> centralWeight;
                     case HUB, DISPATCHER -> (int) (roomPerFeeder * feeders[shard]);
                 })
                 .toArray();
