@@ -226,7 +226,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     ShardLoad takeLoad(long nowNs) {
         Shard running = shard;
         ShardLoad load = running == null ? null : running.takeLoad(nowNs, deniedNs);
-        // A turn is counted only when it ends. Until then its node would seem idle, and be given shards that it can't start.
+        // A turn counts only once it ends, so the node would seem idle, and be given shards that it can't start.
         return load != null && replayCheckProxy.isInLongCall() ? load.inLongCall() : load;
     }
 
