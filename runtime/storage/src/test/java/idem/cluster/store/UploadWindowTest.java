@@ -21,7 +21,7 @@ class UploadWindowTest {
     private static final int PIECES = 400;
 
     private final VirtualLoop loop = new VirtualLoop();
-    private final UploadWindow window = new UploadWindow(loop, 1);
+    private UploadWindow window = new UploadWindow(loop, 1);
     private final List<Long> queuedNs = new ArrayList<>();
     private long sentBytes;
     private long linkFreeNs;
@@ -39,6 +39,14 @@ class UploadWindowTest {
         upload(1, 40 * MS);
 
         assertThat(sentBytes).isGreaterThan(8L * UploadWindow.LEAST_BYTES * (loop.nowNs / (40 * MS)));
+    }
+
+    @Test
+    void aHolderWithManyCoresGetsWholePiecesHoweverLongTheyQueue() {
+        window = new UploadWindow(loop, 8);
+        upload(30, 4 * MS);
+
+        assertThat(sentBytes).isEqualTo((long) PIECES * BlobRequest.PIECE_BYTES);
     }
 
     @Test
