@@ -272,6 +272,7 @@ public final class Node implements AutoCloseable {
         SpillFolder.Session spilled = spills.open();
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> reasonToRestart = why);
+            host.spillTo(spilled);
         }
         host.join(backlogs);
         host.useRoom(workers.roomOf(share));
