@@ -48,6 +48,10 @@ public final class IdemCommand {
             ReplayCommand.class,
             SignCommand.class,
             CancelCommand.class,
+            ArchiveCommand.class,
+            DeleteCommand.class,
+            HoldCommand.class,
+            RetentionCommand.class,
             ServeCommand.class,
             SimulateCommand.class,
             GenerateCommand.class);

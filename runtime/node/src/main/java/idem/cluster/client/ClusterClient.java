@@ -128,6 +128,11 @@ public final class ClusterClient implements AutoCloseable {
         line.whenLostAsk(hints);
     }
 
+    /** From now on, believes only what a witness vouches for. One that can't be reached counts as an outage. */
+    public void consult(Witness witness) {
+        line.consult(witness);
+    }
+
     /** Tells a listener of every status that this client gets. */
     public void onStatus(Consumer<ClusterStatus> listener) {
         line.onStatus(listener);
@@ -429,6 +434,21 @@ public final class ClusterClient implements AutoCloseable {
     public void cancel(long run) {
         refuseIf(cluster -> cluster.doubtAboutNumber(run));
         line.ask(new Request.Cancel(run), Reply.Done.class);
+    }
+
+    /** Deletes a run that has stopped and is not held, with its twin and its results, for good. */
+    public void delete(String identity) {
+        line.ask(new Request.Delete(identity), Reply.Done.class);
+    }
+
+    /** Keeps a run from being deleted, or with an empty reason lifts that. */
+    public void hold(String identity, String reason) {
+        line.ask(new Request.Hold(identity, reason, System.currentTimeMillis()), Reply.Done.class);
+    }
+
+    /** Has runs deleted once they have been over for so long, or with zero never. */
+    public void retain(Duration time) {
+        line.ask(new Request.Retain(time.toMillis()), Reply.Done.class);
     }
 
     /** Moves shards and any seat off a node, or, with false, lets it take them again. It does not wait for them to go. */

@@ -305,6 +305,7 @@ public final class Node implements AutoCloseable {
                     new DiskContents(
                             onDisk.runs(),
                             onDisk.queued(),
+                            onDisk.tombstones(),
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),
@@ -329,10 +330,11 @@ public final class Node implements AutoCloseable {
                 .or(this::spillsInTheWay);
     }
 
-    /** Only a commit frees spilled logs, and that may be waiting for their room. */
+    /** Only a commit frees spilled logs, and that may be waiting for their room. Voters go last, and one by one. */
     private Optional<String> spillsInTheWay() {
+        int nodesAhead = 1 + member.membership().directory().voters().indexOf(settings.address());
         return Optional.of("its disk is full, and holds messages that only a checkpoint would free")
-                .filter(_ -> spills.isStale() && member.hasUnwritableDisk());
+                .filter(_ -> spills.isStale(nodesAhead) && member.hasUnwritableDisk());
     }
 
     private final class RealMachine implements Machine, LinkListener {
@@ -385,6 +387,11 @@ public final class Node implements AutoCloseable {
         public void viewed(View view) {
             notes.votersAre(view.voters());
             logs.viewed(view);
+        }
+
+        @Override
+        public void deleted(String runIdentity) {
+            logs.delete(runIdentity);
         }
 
         @Override

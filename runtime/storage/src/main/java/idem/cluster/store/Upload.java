@@ -10,7 +10,8 @@ final class Upload {
         SENDING,
         SYNCED,
         UNANSWERED,
-        UNWRITABLE
+        UNWRITABLE,
+        STOPPED
     }
 
     /** A disk that keeps answering others is busy and not dead, and is given this many times the patience. */
@@ -24,10 +25,11 @@ final class Upload {
     private State state = State.SENDING;
     private int sentBytes;
     private boolean queued;
+    private boolean accepted;
     private long progressNs;
     private String why = "";
 
-    /** Begins at once. It goes on to its end even if nobody waits for it any more. */
+    /** Begins at once. It goes on to its end even if nobody waits for it any more, unless it is stopped. */
     Upload(Disks disks, Disk disk, Content content, Runnable onEnd) {
         this.disks = disks;
         this.disk = disk;
@@ -46,6 +48,11 @@ final class Upload {
         return state;
     }
 
+    /** Says whether the disk's latest answer was that it had stored a piece. */
+    boolean isAccepted() {
+        return accepted;
+    }
+
     /** Says why the disk is unwritable. */
     String why() {
         return why;
@@ -59,6 +66,11 @@ final class Upload {
         return state == State.SENDING
                 && (disks.silentForNs(disk, progressNs) > patienceNs
                         || (!queued && idleNs() > BUSY_FACTOR * patienceNs));
+    }
+
+    /** Leaves what the disk has got so far to be dropped with its epoch. */
+    void stop() {
+        state = State.STOPPED;
     }
 
     private void sendNext() {
@@ -82,8 +94,12 @@ final class Upload {
     }
 
     private void hear(@Nullable BlobAnswer answer) {
+        if (state == State.STOPPED) {
+            return;
+        }
         progressNs = disks.loop().nanoTime();
-        if (answer instanceof BlobAnswer.Done && sentBytes < content.bytes().length) {
+        accepted = answer instanceof BlobAnswer.Done;
+        if (accepted && sentBytes < content.bytes().length) {
             sendNext();
             return;
         }
@@ -92,7 +108,7 @@ final class Upload {
             disks.shun(disk);
             state = State.UNWRITABLE;
         } else {
-            state = answer instanceof BlobAnswer.Done ? State.SYNCED : State.UNANSWERED;
+            state = accepted ? State.SYNCED : State.UNANSWERED;
         }
         onEnd.run();
     }
