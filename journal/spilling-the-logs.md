@@ -3,7 +3,7 @@
 **Problem.** [At a million objects](million-profile.md), checkpoints cost 120 of 368 ns a request, and 43% of the critical path waited for a commit to free the logs.
 A checkpoint's size hardly depends on how long its epoch was, and the logs' room in the heap set that length.
 
-**Decision.** Full pages of the logs go to unsynced files on the node's own disk. The cadence follows what checkpoints cost and how often nodes are lost.
+**Decision.** Full pages of the logs can go to unsynced files on the node's own disk, but that [lost](#with-and-without-spills), and is off by default. Merging shards take their checkpoints when their queues are short. The cadence follows what checkpoints cost and how often nodes are lost.
 
 ## Options
 
@@ -68,6 +68,20 @@ These are single runs of 16 periods of that eighth, on five cores of a busy mach
 What is left is mostly the policies, at 300 MB. Those that wait for an index hold a period's assessments in their own fields, where no count of queues shows them.
 A period's data is always somewhere, so only a wave of checkpoints that follows it from regions to policies to books would store none of it.
 
+## With and without spills
+`867aa89e` is `ff78e098` without spills. They ran in turn on the quiet machine, on four nodes of 16 GiB. The first run was on a fresh machine. Each that ended had the right bytes.
+
+| | spills | seconds | core-seconds | checkpoints' GB | GB written to the disk |
+| --- | --- | --- | --- | --- | --- |
+| `flood` | no | 30.8, 22.9 | 587, 504 | 1.3, 1.2 | 4.0, 3.7 |
+| | yes | 23.8, 23.0 | 529, 511 | 1.1, 1.1 | 3.4, 3.5 |
+| `million-short` | **no** | **124** | 2,750 | 16.3 | 49 |
+| | yes | stopped at 175; 32 of 42 results at 160 | | | 98 |
+
+**So spills are off.** Our guess was that unsynced files would stay in the kernel's cache. That holds about 10 GB, and this job logs over ten times as much.
+What spills while a commit is under way is written out beside its checkpoints, and probably delays the very commit that would free it. Meanwhile checkpoints had shrunk from 4 GB to 0.9, by troughs and by
+a policy that keeps no tasks, so three copies of one are now less than the logs of its epoch. We have not timed spills against none on real nodes with small heaps, or with disks of their own.
+
 ## Under faults, on 64 machines
 `million` on 64 machines of 8 cores collapsed under the standard faults, with books' replays of 3 to 10 s. We had only its trace and one status, so the causes below are read from those.
 
@@ -77,3 +91,5 @@ A period's data is always somewhere, so only a wave of checkpoints that follows 
   The next loss then cost more still. A restored shard with deep queues now waits, for up to 10 s, while they move.
 - **The hubs could take no interims,** since their size was guessed from the last image, queues and all. A sink's guess now follows its queues, so it takes one at a trough.
 - **Uploads were paced for machines of one core,** down to 256 KiB a round trip. We suspect that made commits slow. The least window now grows with the holder's cores.
+
+None of these four remedies has been timed by itself.

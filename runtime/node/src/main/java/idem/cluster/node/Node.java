@@ -56,6 +56,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
+    /**
+     * Lets logs outgrow the heap, which cut a simulated run's commits from 34 to 6. It is off since it gained the main job nothing in
+     * ample heaps, and slowed it by half where nodes shared one disk. Turn it on where heaps are small for the traffic, and each node has
+     * a fast disk of its own. See journal/spilling-the-logs.md.
+     */
+    private static final boolean SPILLS_LOGS = Boolean.getBoolean("idem.spill");
 
     private final ProgramCache programs = new ProgramCache();
     private final ReplayProcess replays = new ReplayProcess();
@@ -272,7 +278,9 @@ public final class Node implements AutoCloseable {
         SpillFolder.Session spilled = spills.open();
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> reasonToRestart = why);
-            host.spillTo(spilled);
+            if (SPILLS_LOGS) {
+                host.spillTo(spilled);
+            }
         }
         host.join(backlogs);
         host.useRoom(workers.roomOf(share));
