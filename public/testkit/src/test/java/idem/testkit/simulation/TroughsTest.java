@@ -50,7 +50,8 @@ public class TroughsTest {
 
     private static Script tides() {
         var settings = new HostSettings(1, 5 << 20, new Tuning(MS, 64, 4 << 20, false));
-        return new Script(Workload.sized(Tides.class), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+        return new Script(
+                Workload.sized(Tides.class), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
     }
 
     public static final class Tides implements Program {
