@@ -76,3 +76,17 @@ at the end they held layers of only two committed epochs and the open one, which
 
 ## Second run
 **Question.** With those remedies, and [checkpoints at a trough](spilling-the-logs.md#under-faults-on-64-machines), does it finish, and how long does each fault stop it?
+
+**It finished in 267 s with the right bytes, against a target of 180.** This was one run of `922f11e4`, with seed 1 and with spills still on. The first result came after 16 s, and there were 29 recoveries.
+Ten disks that we looked at in mid-run held 0.9 to 3.0 GiB. Seventeen waits for a result were over 2.6 s, and came to 83 s; the longest was 9.6 s.
+
+| seconds of the path's 254 | what |
+| --- | --- |
+| 110 | batches on their way (73), waiting for a link's window or being sent again (22), and waiting for a socket (15) |
+| 69 | replays (32), failovers (22) and fetches (14), mostly of books |
+| 31 | objects running, of which books are 16 |
+| 21 | waiting for a core |
+| 15 | taking messages in and sending them |
+
+In one status, 58 of 408 cores were busy. **So the next bottleneck is the network.** Hops took 0.18 s a period, against 0.11 in the first run, in which few epochs committed.
+Our guess is that checkpoints, which now come often and through wider windows, share the books' links with the claims. That has not been tested.
