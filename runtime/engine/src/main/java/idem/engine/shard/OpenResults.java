@@ -1,6 +1,7 @@
 package idem.engine.shard;
 
 import idem.engine.ports.ChunkedBlob;
+import idem.engine.serving.Services;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +22,9 @@ final class OpenResults {
 
     /** Beyond this much in all, the longer tails are cut short. That keeps thousands of open results within the heap. */
     private static final int TAIL_BYTES_PER_QUEUE_BYTE = 8;
+
+    /** Tapes get less, since every shard of a node has them. */
+    private static final int TAPES_DIVISOR = 5;
 
     private final ChunkUploader uploader;
     private final int chunkBytes;
@@ -53,7 +57,8 @@ final class OpenResults {
         Open open = open(object, name);
         open.sha256.add(piece);
         fill(name, open, piece);
-        if (tailBytes > mostTailBytes && open.tail.size() > mostTailBytes / byName.size()) {
+        long mostBytes = object == Services.ResultSink.TAPES ? mostTailBytes / TAPES_DIVISOR : mostTailBytes;
+        if (tailBytes > mostBytes && open.tail.size() > mostBytes / byName.size()) {
             cut(name, open);
         }
     }
