@@ -57,3 +57,21 @@ reader, so the audit runs the future's maker too. In the main job that is the ca
 
 At first a shard published its tapes when it was idle and was asked for its part of the outcome. But no new result is saved until a restored shard has repeated its saved ones, and that shard may not be asked again, or may
 have long tasks to redo. The simulator showed the second. Now a shard publishes them as soon as it knows that the run has ended.
+
+## What was seen
+All of it ran on three cores of a busy machine with AVX-512.
+
+| trial | outcome |
+| --- | --- |
+| `TwinTest` with `-Didem.trials=100`: one bit of a random product flipped, under the standard faults | All 100 runs stopped at the disagreement, and none saved a wrong result. 88 named a policy first, which is where nearly all the products are; one named no object. |
+| The same, with random faults and no flip | All 100 finished right. |
+| Eight miscompilations, on node processes with `--confirm`, in a build without the rewrites and flags that keep them out | Each was caught in its one run. Three showed only once kernels and the polls of short loops were taken out too. |
+| The five of those that persist, in that build with spot checks, on three nodes of one core, in an object and in a task | 10 of 10 failed, 18 to 25 s after the command began. |
+| The main job, with one node's scalar additions and products wrong once in a million | **No spot check caught it, in 7 runs** of up to 50 s. Two failed by a move's replay. In two runs the sampling was in kernels, which the fault did not reach, and a sample then holds few scalar operations. The other five had no kernels, but a load of 140 on 32 cores; in the one that logged checks, none completed. |
+| Stretches of right runs, replayed in the simulator's tests, the corpus and the fuzzer | 143,398 same, 531 unknown, none different. |
+| The same on node processes, with no budget: 13 examples and the fuzzer | 87,813 same, about 300 unknown, none different. Only 12 of those were of `rollup` and `oasis`. |
+| `evening` with `--audit`, on one node of 12 GiB | 6.6 GiB of tapes. The results were saved after 240 s, and the tapes after 328. With tails as long as other open results get, 9 GiB ran out. |
+| `verify --sample 1%` of that | 152 s of CPU. A part of 2% took 275, so the whole would take about 12,400, and the sample 1.2% of that. The whole was not run. |
+
+The cost of spot checks was not timed against a run without them. Their own accounts gave 0.74 s for a process's start, and 10 to 50 ms for each check. Doing without C2 [doubles the CPU time](../docs/jit.md) even of scalar loops,
+and a twin is such a run besides the first. So neither comes within a fifth of the cost, and spot checks are the default.
