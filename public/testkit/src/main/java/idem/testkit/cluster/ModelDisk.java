@@ -19,6 +19,7 @@ final class ModelDisk implements RecordLog {
     final Map<String, SeatState> seats = new LinkedHashMap<>();
     private final List<byte[]> index = new ArrayList<>();
     final Set<String> remade = new HashSet<>();
+    final Set<String> repairedLayers = new HashSet<>();
     final Set<String> spoilt = new HashSet<>();
     long history;
     CommitWatermark mark = CommitWatermark.NONE;
@@ -29,6 +30,8 @@ final class ModelDisk implements RecordLog {
 
     /** Whether it takes no new checkpoint, which keeps a run from committing one. */
     boolean refusingLayers;
+
+    long mostLayerBytes = Long.MAX_VALUE;
 
     ModelDisk(String folder) {
         this.folder = folder;
@@ -44,8 +47,17 @@ final class ModelDisk implements RecordLog {
         copy.mark = mark;
         copy.draws = draws;
         copy.remade.addAll(remade);
+        copy.repairedLayers.addAll(repairedLayers);
         copy.spoilt.addAll(spoilt);
         return copy;
+    }
+
+    long layerBytes() {
+        return blobs.entrySet().stream()
+                .filter(copy -> copy.getKey().shelf() instanceof RetentionClass.Checkpoint
+                        || repairedLayers.contains(copy.getKey().sha256()))
+                .mapToLong(copy -> copy.getValue().length)
+                .sum();
     }
 
     boolean hasDurable(String sha256) {
@@ -59,6 +71,12 @@ final class ModelDisk implements RecordLog {
 
     @Override
     public void sync() {}
+
+    @Override
+    public void replaceAll(List<byte[]> contents) {
+        index.clear();
+        index.addAll(contents);
+    }
 
     @Override
     public Contents readAll() {

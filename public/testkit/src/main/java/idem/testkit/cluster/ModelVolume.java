@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A model of the files that hold one process's blobs. */
@@ -48,7 +49,8 @@ final class ModelVolume implements Volume {
 
     @Override
     public void write(BlobRequest.Write write) throws IOException {
-        if (disk.refusingLayers && write.shelf() instanceof RetentionClass.Checkpoint) {
+        if ((disk.refusingLayers || write.size() > roomForLayers())
+                && write.shelf() instanceof RetentionClass.Checkpoint) {
             throw new IOException("it takes no checkpoint");
         }
         byte[] draft = write.offset() == 0 ? new byte[write.size()] : drafts.remove(write.upload());
@@ -71,6 +73,16 @@ final class ModelVolume implements Volume {
     @Override
     public long freeBytes() {
         return Long.MAX_VALUE;
+    }
+
+    @Override
+    public long roomForLayers() {
+        return disk.mostLayerBytes == Long.MAX_VALUE ? Long.MAX_VALUE : disk.mostLayerBytes - disk.layerBytes();
+    }
+
+    @Override
+    public void markAsLayer(String sha256) {
+        disk.repairedLayers.add(sha256);
     }
 
     @Override
@@ -109,7 +121,11 @@ final class ModelVolume implements Volume {
                 .limit(most)
                 .toList();
         String last = page.size() < most ? null : page.getLast().sha256();
-        return new BlobAnswer.Stock(page, Set.of(), List.copyOf(runs), nowMs(), last);
+        Set<String> repaired = page.stream()
+                .map(DurableCopy::sha256)
+                .filter(disk.repairedLayers::contains)
+                .collect(Collectors.toSet());
+        return new BlobAnswer.Stock(page, Set.of(), repaired, List.copyOf(runs), nowMs(), last);
     }
 
     @Override
@@ -130,6 +146,7 @@ final class ModelVolume implements Volume {
     public void dropUnlessRewritten(DurableCopy orphan) {
         if (stamped(orphan.sha256()).equals(orphan)) {
             disk.blobs.remove(new ModelDisk.Copy(orphan.sha256(), new RetentionClass.Durable()));
+            disk.repairedLayers.remove(orphan.sha256());
         }
     }
 

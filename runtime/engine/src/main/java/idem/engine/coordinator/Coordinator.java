@@ -57,6 +57,9 @@ public final class Coordinator {
     /** It is null unless the run is running. */
     private @Nullable EpochContext known;
 
+    /** It differs from the state in which the epoch began by its fallbacks, which change without ending one. */
+    private @Nullable ExecutionState latestCourse;
+
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
     private boolean mayFinish = true;
@@ -157,6 +160,7 @@ public final class Coordinator {
             broadcaster.forgetLostNodes();
         }
         ExecutionState course = state.course();
+        latestCourse = course;
         if (known == null || course.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null
@@ -174,10 +178,11 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
-            var views = new Views(state, pool.hosts(), !pool.away().isEmpty());
+            var views = new Views(
+                    state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
-            scheduler.setHasHubs(!views.dedicated().isEmpty());
+            scheduler.setHubs(!views.dedicated().isEmpty(), pool.coresPerNode());
             results.seeEpoch(course);
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
@@ -201,7 +206,10 @@ public final class Coordinator {
         switch (Report.CODEC.decode(packet)) {
             case Report.Status status -> hear(known, node, status);
             case Report.ChunksStored stored -> results.hear(node, stored);
-            case Report.Published published -> results.hear(node, published, known.course());
+            case Report.Published published -> {
+                mover.hear(known, published);
+                results.hear(node, published, known.course());
+            }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Ended ended -> outcomes.hear(ended);
@@ -263,6 +271,9 @@ public final class Coordinator {
             broadcaster.remind(now.views(), node, status.epoch(), checkpointWanted);
         } else if (status.epoch() == epoch && !checkpointWanted) {
             scheduler.heard(nanoClock.getAsLong(), node, status.exposure().replayNs(pool.coresAfterLosing(node)));
+            if (status.exposure().ahead()) {
+                scheduler.heardAhead(node);
+            }
         }
         if (now.epoch().isComplete()) {
             decide(now);
@@ -406,7 +417,7 @@ public final class Coordinator {
                 shard.checkpoint().stream()
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
-        if (outage.favoursStartingAfresh(now.course())) {
+        if (latestCourse != null && outage.favoursStartingAfresh(latestCourse)) {
             rollBack(now, away.shard(), away.incarnation(), false);
         }
     }

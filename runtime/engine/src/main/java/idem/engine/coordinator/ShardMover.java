@@ -48,6 +48,9 @@ final class ShardMover {
         if (status.crowded()) {
             now.rebalancer().hearOfFault(nanoClock.getAsLong());
         }
+        if (status.warm()) {
+            now.rebalancer().hearWarm(node);
+        }
         now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
         status.loads().stream()
                 .map(ShardLoad::shard)
@@ -57,6 +60,10 @@ final class ShardMover {
 
     void hear(EpochContext now, int node, Report.Standbys report) {
         standbys.hear(node, report, now.course());
+    }
+
+    void hear(EpochContext now, Report.Published published) {
+        published.traces().forEach(trace -> now.rebalancer().hear(trace, nanoClock.getAsLong()));
     }
 
     void hear(int node, Report.Prefetched prefetched) {

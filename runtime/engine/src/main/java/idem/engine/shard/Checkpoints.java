@@ -7,6 +7,7 @@ import idem.engine.checkpoint.NewLayers;
 import idem.engine.futures.DeferredValues;
 import idem.engine.futures.FutureName;
 import idem.engine.links.Links;
+import idem.engine.ports.DisksFullException;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.snapshot.Image;
@@ -65,6 +66,7 @@ final class Checkpoints {
     private long unstoredBytes;
 
     private long lastImageBytes;
+    private long lastQueuedBytes;
 
     record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
 
@@ -143,7 +145,8 @@ final class Checkpoints {
         return usable;
     }
 
-    void taken(Taken checkpoint) {
+    void taken(Taken checkpoint, long queuedBytes) {
+        lastQueuedBytes = queuedBytes;
         openEpoch = checkpoint.epoch();
         unsealed = checkpoint;
         lastImageBytes = checkpoint.image().newBytes();
@@ -154,8 +157,10 @@ final class Checkpoints {
         return unstoredBytes;
     }
 
-    long expectedBytes(long queuedBytes) {
-        return ifLarge(Math.max(lastImageBytes, queuedBytes));
+    /** Guesses the size of the next image. That of a {@code sink} shrinks with its queues, since it seeks their troughs. */
+    long expectedBytes(long queuedBytes, boolean sink) {
+        long servedBytes = sink ? Math.max(0, lastQueuedBytes - queuedBytes) : 0;
+        return ifLarge(Math.max(lastImageBytes - servedBytes, queuedBytes));
     }
 
     boolean canSeal() {
@@ -227,10 +232,14 @@ final class Checkpoints {
         if (links.spilledBytesToSeal() <= world.tuning().queueBytes()) {
             return false;
         }
+        decline();
+        return true;
+    }
+
+    private void decline() {
         stored = null;
         unstoredBytes = 0;
         driver.declined(openEpoch);
-        return true;
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -272,6 +281,12 @@ final class Checkpoints {
         var _ = CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> driver.post(() -> {
                     if (openEpoch != epoch) {
+                        return;
+                    }
+                    if (failure != null && failure.getCause() instanceof DisksFullException) {
+                        // That frees what lost shards and earlier seals have left, and the next checkpoints may be
+                        // smaller.
+                        decline();
                         return;
                     }
                     if (failure != null) {
