@@ -67,7 +67,7 @@ All of it ran on three cores of a busy machine with AVX-512.
 | The same, with random faults and no flip | All 100 finished right. |
 | Eight miscompilations, on node processes with `--confirm`, in a build without the rewrites and flags that keep them out | Each was caught in its one run. Three showed only once kernels and the polls of short loops were taken out too. |
 | The five of those that persist, in that build with spot checks, on three nodes of one core, in an object and in a task | 10 of 10 failed, 18 to 25 s after the command began. |
-| The main job, with one node's scalar additions and products wrong once in a million | **No spot check caught it, in 7 runs** of up to 50 s. Two failed by a move's replay. In two runs the sampling was in kernels, which the fault did not reach, and a sample then holds few scalar operations. The other five had no kernels, but a load of 140 on 32 cores; in the one that logged checks, none completed. |
+| The main job, with one node's scalar additions and products wrong once in a million | **No spot check caught it, in 7 runs** that were given up to 50 s. Two failed by a move's replay. In two runs the sampling was in kernels, which the fault did not reach, and a sample then holds few scalar operations. The other five had no kernels, but show little: at a load of 140 on 32 cores, one spent 30 s of its 50 before the run began. |
 | Stretches of right runs, replayed in the simulator's tests, the corpus and the fuzzer | 143,398 same, 531 unknown, none different. |
 | The same on node processes, with no budget: 13 examples and the fuzzer | 87,813 same, about 300 unknown, none different. Only 12 of those were of `rollup` and `oasis`. |
 | `evening` with `--audit`, on one node of 12 GiB | 6.6 GiB of tapes. The results were saved after 240 s, and the tapes after 328. With tails as long as other open results get, 9 GiB ran out. |
