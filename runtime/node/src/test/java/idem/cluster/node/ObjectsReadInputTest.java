@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import idem.engine.run.SavedResult;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -159,6 +161,26 @@ class ObjectsReadInputTest {
                     new ResultsInput(cluster.client, cluster.client.results(run).subList(0, 2), MemoryInput.EMPTY);
             assertHashes(cluster, submit(cluster, second), second);
             assertThat(uploaded).isEqualTo(UploadProgress.NONE);
+        }
+    }
+
+    @Test
+    void aSubmissionWhoseEarlierRunIsDeletedMeanwhileGetsAllItsInputOrFails() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var first = new MemoryInput(Map.of("data", random(1, 10), "other", random(2, 10)));
+            assertHashes(cluster, submit(cluster, first), first);
+            Map<String, SavedResult> saved = new HashMap<>();
+            cluster.client.results(1).forEach(result -> saved.put(result.name(), result));
+            var early = new ResultsInput(cluster.client, List.of(saved.get("0-data")), MemoryInput.EMPTY);
+            var late = new ResultsInput(cluster.client, List.of(saved.get("0-other")), MemoryInput.EMPTY);
+
+            cluster.client.delete(cluster.client.numbered(1).identity());
+            assertHashes(cluster, submit(cluster, early), early);
+
+            // The collector would take half an hour.
+            Files.delete(LeavingDisksTest.copyOf(saved.get("0-other"), cluster, cluster.addresses().getFirst()));
+            assertThatThrownBy(() -> submit(cluster, late)).hasMessageContaining("0-other");
+            assertThat(cluster.client.status().runs()).hasSize(1);
         }
     }
 
