@@ -166,16 +166,16 @@ final class UncommittedBytes {
     /** Says whether an epoch should commit soon for the sake of logs that are not in the heap. */
     boolean areLogsLong() {
         SpillDisk own = disk;
-        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes / 2);
+        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes);
     }
 
-    /** Hears that a shard had something to spill. */
+    /** Hears that a shard could spill most of what it had logged. */
     void spilled() {
         spillsUntil = commits + 2;
     }
 
     private boolean maySpillTo(SpillDisk own) {
-        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes;
+        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes + limitBytes / 2;
     }
 
     void leave() {
@@ -217,8 +217,11 @@ final class UncommittedBytes {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = roomBytes();
         SpillDisk own = disk;
-        boolean spills = own != null && commits < spillsUntil && own.isCached() && maySpillTo(own);
-        return heldBytes() > Math.min(limitBytes / 2, spills ? roomBytes : roomBytes - roomBytes / 4);
+        if (own != null && commits < spillsUntil && maySpillTo(own)) {
+            // The disk can take what is sent until the commit.
+            return heldBytes() > (own.isCached() ? roomBytes : roomBytes - roomBytes / 4);
+        }
+        return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }
 
     /** Says whether objects must wait for a commit. */
