@@ -1,9 +1,8 @@
 package idem.cluster.node;
 
-import idem.engine.run.SavedResult;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.api.Input;
 import idem.api.InputFile;
@@ -21,6 +20,7 @@ import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
 import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
@@ -178,7 +178,8 @@ class ObjectsReadInputTest {
             assertHashes(cluster, submit(cluster, early), early);
 
             // The collector would take half an hour.
-            Files.delete(LeavingDisksTest.copyOf(saved.get("0-other"), cluster, cluster.addresses().getFirst()));
+            Files.delete(LeavingDisksTest.copyOf(
+                    saved.get("0-other"), cluster, cluster.addresses().getFirst()));
             assertThatThrownBy(() -> submit(cluster, late)).hasMessageContaining("0-other");
             assertThat(cluster.client.status().runs()).hasSize(1);
         }
