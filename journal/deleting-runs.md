@@ -32,3 +32,20 @@ heard anything but its labels, and that disk would then have known a "forgotten"
 ## The retention rule's clock
 Comparing dates would let one machine whose clock has jumped by years delete everything. So leaders add up the time that they have measured on a monotonic clock, in the ledger, and only while the rule is on.
 Every error then keeps a run longer. The price is that setting the rule deletes nothing at first.
+
+## Ten thousand runs
+`ComingAndGoingTest` with `-Didem.runs=10000` submits one small program again and again to one real node, and deletes each run. The client is in the same JVM, and the heap is measured after a full collection.
+
+| runs gone | heap, MiB | files | their MiB | index, bytes | median submission, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20, in another run | 16.3 | 29 | 16.3 | 53 | |
+| 1,000 | 23.8 | 33 | 19.0 | 56 | 37 |
+| 4,000 | 25.2 | 33 | 19.8 | 56 | 43 |
+| 7,000 | 18.7 | 33 | 16.3 | 56 | 50 |
+| 10,000 | 19.7 | 33 | 17.0 | 59 | 19 |
+
+Nothing grows after the first thousand. The heap rises and falls with the folder's size, so the excess over a new node is probably Ratis's cached segment, and the four files its snapshots; neither was confirmed.
+The times follow the other load on the three cores. These runs share their blobs. That blobs leave the disks is shown in the simulator, where half an hour is cheap.
+
+## Found on the way
+A recovery within a second of a queued run's submission gave that run another number, since only a log knew it. A queued run now takes the tombstones' way to the voters' indexes before its client is answered.
