@@ -61,21 +61,33 @@ final class LoadSurvey {
                 .whenCompleteAsync(
                         (_, silence) -> {
                             asking = false;
-                            load = silence == null && askedIn == generation ? sum(live, answers) : null;
+                            load = silence == null && askedIn == generation
+                                    ? sum(
+                                            live,
+                                            answers.stream()
+                                                    .map(CompletableFuture::resultNow)
+                                                    .toList())
+                                    : null;
                         },
                         loop);
     }
 
-    private static Load sum(List<NodeRecord> nodes, List<CompletableFuture<Load>> answers) {
-        int fullest = 0;
+    /** The nodes for twins and the others can't take each other's work, so the busier kind counts. */
+    static Load sum(List<NodeRecord> nodes, List<Load> loads) {
+        return new Load(
+                loads.stream().mapToInt(Load::heapPercent).max().orElse(0),
+                Math.max(busyPercent(nodes, loads, false), busyPercent(nodes, loads, true)));
+    }
+
+    private static int busyPercent(List<NodeRecord> nodes, List<Load> loads, boolean ofTwins) {
         long busy = 0;
         long cores = 0;
         for (int i = 0; i < nodes.size(); i++) {
-            Load load = answers.get(i).resultNow();
-            fullest = Math.max(fullest, load.heapPercent());
-            busy += (long) load.busyPercent() * nodes.get(i).who().cores();
-            cores += nodes.get(i).who().cores();
+            if (nodes.get(i).who().twin() == ofTwins) {
+                busy += (long) loads.get(i).busyPercent() * nodes.get(i).who().cores();
+                cores += nodes.get(i).who().cores();
+            }
         }
-        return new Load(fullest, (int) (busy / Math.max(1, cores)));
+        return (int) (busy / Math.max(1, cores));
     }
 }
