@@ -291,6 +291,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-disks-of-a-regrown-cluster](two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
 - [two-old-founders-of-a-grown-cluster](two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
+- [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
 - [unknown-object-is-no-bad-usage](unknown-object-is-no-bad-usage.md): `status --object` exited with 1 for a name that the run does not have.
 - [unlike-jdk-objects-are-the-same](unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
 - [unread-digest-empties-the-ledger](unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.

@@ -40,6 +40,12 @@ public final class DeferredValues {
         return values.isEmpty();
     }
 
+    /** Returns the size of a future's value, or zero if that is not among these. */
+    public long bytesOf(FutureName name) {
+        int[] words = values.get(name);
+        return words == null ? 0 : (long) Integer.BYTES * words.length;
+    }
+
     /** Takes some of the values out, and returns them. */
     public DeferredValues take(Predicate<FutureName> wanted) {
         var taken = new DeferredValues();

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** All the links of one incarnation of one shard. Each opens when it is first used. */
@@ -258,6 +259,15 @@ public final class Links {
     /** Has the coming checkpoint wait until {@code receiver} has all that was sent before it, however little that is. */
     public void confirmBeforeSeal(int receiver) {
         toConfirm.add(receiver);
+    }
+
+    /** Does the same wherever holding the batches in flight would mean storing large values, which they mention. */
+    public void confirmMentionsBeforeSeal(int epoch, ToLongFunction<FutureName> valueBytes) {
+        outgoing.forEach((peer, link) -> {
+            if (link.mentionedBytes(epoch, valueBytes) > OutLink.MOST_UNASKED_BYTES) {
+                confirmBeforeSeal(peer);
+            }
+        });
     }
 
     /** Marks the instant of the shard's checkpoint, and asks receivers what theirs will cover, where that pays. */

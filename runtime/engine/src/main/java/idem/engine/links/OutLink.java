@@ -8,6 +8,7 @@ import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** The sending end of a link. It never resends on a timer: it asks what arrived, so a slow receiver isn't flooded. */
 final class OutLink {
@@ -176,6 +177,15 @@ final class OutLink {
     /** Adds the unsettled futures of the batches that the receiver's checkpoint of {@code epoch} may not cover. */
     void addUnsettled(int epoch, Set<FutureName> names) {
         uncovered(epoch, end()).forEach(batch -> names.addAll(batch.unsettled()));
+    }
+
+    /** Adds up the sizes of those futures' values. */
+    long mentionedBytes(int epoch, ToLongFunction<FutureName> valueBytes) {
+        return uncovered(epoch, end()).stream()
+                .flatMap(batch -> batch.unsettled().stream())
+                .distinct()
+                .mapToLong(valueBytes)
+                .sum();
     }
 
     /**

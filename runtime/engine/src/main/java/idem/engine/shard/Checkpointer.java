@@ -142,6 +142,9 @@ final class Checkpointer {
         Image image = snapshot.image();
         pinner.pin(epoch, snapshot.valuesInUse());
         parts.dispatch.flush();
+        if (!deferred.isEmpty()) {
+            parts.links.confirmMentionsBeforeSeal(epoch, deferred::bytesOf);
+        }
         parts.links.checkpoint(epoch);
         parts.links.flush();
         parts.sweeper.checkpoint(parts.population::isAlive);
