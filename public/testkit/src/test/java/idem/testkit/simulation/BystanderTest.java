@@ -45,7 +45,8 @@ public class BystanderTest {
     public static String replay(int trace) {
         var script = new Script(Workload.sized(Onlooker.class, "trace=" + trace), 7, 3).withoutCheckpoints();
         script.runUntil(() -> script.state().course().hasBegun());
-        pass(script, trace == Trace.IN_ITS_MAIL.ordinal() ? 100 * MS : SECOND);
+        // The source tells of its number after about 150 ms, and must be killed before it publishes, at about 1.5 s.
+        pass(script, trace == Trace.IN_ITS_MAIL.ordinal() ? 100 * MS : 300 * MS);
         Machine slow = script.machineOf("slow");
         assertThat(List.of(slow, script.machineOf("source"), script.machineOf("other")))
                 .doesNotHaveDuplicates();

@@ -52,7 +52,9 @@ class SharedValuesTest {
     @ValueSource(ints = {1, 3})
     void partsOfEveryKindAreStillSharedAfterARestore(int epochs) {
         var script = new Script(
-                Workload.sized(Atlases.class, "readers=80", "editions=1", "days=" + 200 * epochs, "scale=50"), 1, 3);
+                Workload.sized(Atlases.class, "readers=80", "editions=1", "days=" + 200 * (epochs + 1), "scale=50"),
+                1,
+                3);
         script.runUntil(() -> script.state().committedEpoch() >= epochs);
 
         script.restart(script.machineOf("reader-0"));

@@ -124,11 +124,7 @@ class LostGroupTest {
     @Test
     void aQueuedRunKeepsItsNumberAndGetsItsTurn() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            // On busy cores each run waits twice as long as the last, so these keep the next ones in the queue.
-            while (cluster.client.status().runs().stream()
-                            .filter(RunStatus::isQueued)
-                            .count()
-                    < 4) {
+            while (!isQueueLong(cluster.client.status().runs())) {
                 var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
             }
             long queued = RunsTest.submit(cluster, Squares.class);
@@ -261,6 +257,12 @@ class LostGroupTest {
         for (int n = 1; n <= 3; n++) {
             results.publish("square-" + n, Integer.toString(n * n));
         }
+    }
+
+    /** The leader may at any moment admit as many runs as are running, and one more must still be left waiting then. */
+    private static boolean isQueueLong(List<RunStatus> runs) {
+        long queued = runs.stream().filter(RunStatus::isQueued).count();
+        return queued >= 4 + 2 * (runs.size() - queued);
     }
 
     private static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
