@@ -1,6 +1,6 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
-import check_keeping, check_queue, deleting, renting
+import archiving, check_keeping, check_queue, deleting, recomputing, records, renting, spilling
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
@@ -83,11 +83,13 @@ def check(events):
         if not holds:
             broken.append((promise, why))
 
-    for holds, promise, why in (*check_keeping.judge(events), *check_queue.judge(events), *deleting.judge(events), *renting.judge(events)):
-        need(holds, promise, why)
-    # Those two have judged the commands that must fail, and the runs of an earlier build.
+    for part in archiving, check_keeping, check_queue, deleting, recomputing, renting, spilling:
+        for holds, promise, why in part.judge(events):
+            need(holds, promise, why)
+    # Those have judged the commands that must fail, and the runs of an earlier build.
     imported = {e["json"]["identity"] for e in events if e.get("earlier")}
-    events = [e for e in deleting.without_deleted_runs(events) if not e.get("staged")]
+    judged = deleting.deleted_runs(events) | recomputing.twins_and_audited_runs(events)
+    events = [e for e in records.without_runs(events, judged) if not e.get("staged")]
     of = functools.cache(lambda *ops: [e for e in events if e["op"] in ops])
     references = {e["job"]: e for e in of("reference")}
     job_of = lambda name: name.split("~")[0]

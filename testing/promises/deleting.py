@@ -2,8 +2,8 @@
 import random, time
 from collections.abc import Iterator
 from typing import Any
+from records import Event, expected_files, said
 
-Event = dict[str, Any]
 DELETERS, LEAST_DELETIONS = 3, 5
 
 
@@ -72,7 +72,11 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
         yield e["rc"] != 0, "D70", f"{e['args'][0]} was held, and was deleted at {e['t0']:.1f} s"
     for e in free:
         run = e["args"][0]
-        ended = min(s["t1"] for s in events if s["op"] == "submit" and s["json"].get("identity") == run)
+        submission = next(s for s in events if s["op"] == "submit" and s["json"].get("identity") == run)
+        ended, expected = submission["t1"], expected_files(events, submission["job"])
+        yield submission["files"] == expected, "P1", f"its results are not the reference's: {said(submission)}"
+        for s in (s for s in events if s["op"] == "results" and s["json"].get("identity") == run):
+            yield s.get("files", {}).items() <= expected.items(), "P1", f"its results are not the reference's: {said(s)}"
         for s in listings:
             listed = any(other["identity"] == run for other in s["json"]["runs"])
             if ended < s["t0"] and s["t1"] < e["t0"]:
@@ -85,10 +89,6 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
         yield sum(e["rc"] == 0 for e in free) >= LEAST_DELETIONS, "D71", "too few deletions succeeded to show anything"
 
 
-def without_deleted_runs(events: list[Event]) -> list[Event]:
-    """Takes the runs that may have been deleted out of a record, since the other promises are about runs that stay."""
-    gone = {e["args"][0] for e in unhindered(events)}
-    names = gone | {str(e["json"]["run"]) for e in events if e["op"] == "submit" and e["json"].get("identity") in gone}
-    kept = [e for e in events if e.get("json", {}).get("identity") not in gone and not names & set(e.get("args", [])[:1])]
-    return [{**e, "json": {**e["json"], "runs": [run for run in e["json"]["runs"] if run["identity"] not in gone]}}
-            if e["op"] in ("status", "runs") and "runs" in e["json"] else e for e in kept]
+def deleted_runs(events: list[Event]) -> set[str]:
+    """Lists the runs that may have been deleted. The other promises are about runs that stay."""
+    return {e["args"][0] for e in unhindered(events)}

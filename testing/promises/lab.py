@@ -4,6 +4,7 @@ import collections, contextlib, fcntl, glob, hashlib, json, os, shutil, signal, 
 HERE = os.path.dirname(os.path.abspath(__file__))
 COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/operations.md.
 DELAYS_MS = 20, 100, 350, 900
+SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2  # As in machine.c.
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 QUIET, NO_JIT = "-XX:-UsePerfData -Xlog:disable", "-XX:TieredStopAtLevel=1"
 CLIENT_JVM = f"-Xmx700m -XX:+UseSerialGC {QUIET} {NO_JIT}"
@@ -65,6 +66,11 @@ def manifest_inputs(path):
     return sum(line.startswith("input ") for line in open(path)) if os.path.exists(path) else None
 
 
+def manifest_checks(path):
+    """Returns the words that say how a run was checked."""
+    return next((line.split()[2:] for line in open(path) if line.startswith("run ")), []) if os.path.exists(path) else []
+
+
 def manifest_digest(path):
     """Leaves out the two things that may differ between equal runs here: the identity and the jar's name."""
     if not os.path.exists(path):
@@ -75,8 +81,11 @@ def manifest_digest(path):
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
-                 own_folders=False, node_options=lambda node: []):
-        self.node_options = node_options
+                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False):
+        self.node_options, self.init_options, self.archive = node_options, list(init_options), f"{scratch}/archive"
+        if archived:
+            os.makedirs(self.archive)
+            self.init_options += ["--archive", self.archive]
         self.unlike, self.hosts, self.own_folders = unlike, hosts, own_folders
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
@@ -221,7 +230,7 @@ class Lab:
     # The nodes.
 
     def init(self, founders, *options):
-        sh(self.idem, "cluster", "init", "--cluster", self.conf, *options, *map(self.address, founders))
+        sh(self.idem, "cluster", "init", "--cluster", self.conf, *self.init_options, *options, *map(self.address, founders))
 
     def init_stranger(self, founders):
         """Gives the client `stranger` the folder of another cluster at the same addresses."""
@@ -359,7 +368,7 @@ class Lab:
             answer = {"traced": [result["name"] for result in answer.get("traced", [])]}
         if out:
             fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest"),
-                          inputs=manifest_inputs(output + ".manifest"))
+                          inputs=manifest_inputs(output + ".manifest"), checks=manifest_checks(output + ".manifest"))
         event = self.note(op, t0=t0, client=client, at=at, args=[str(a).replace(self.dir + "/", "") for a in args], rc=rc,
                           json=answer, err=shorten(err.replace(self.dir + "/", "")), **fields)
         if verify and fields["files"]:

@@ -38,6 +38,26 @@ class Queueing:
             self.healed()
         self.at_random(minutes, ["kill", "pause", "partition"], 1, 20)
 
+    def recovered_queue(self: Any, minutes: float) -> None:
+        """Most voters are lost while runs wait. Those at the back of the queue can't have begun, and must finish after a recovery."""
+        job = self.clients.any_job()
+        for submitter in [self.lab.in_background(lambda: self.clients.submit(job, "--detach")) for _ in range(BACKLOG)]:
+            submitter.join()
+        queued = [run["identity"] for run in self.lab.ask("status")["json"].get("runs", []) if run["phase"] == "queued"]
+        if len(queued) < 4:
+            raise RuntimeError("there was no queue when its faults were due")
+        lost, t0 = random.Random(self.seed).sample(self.voters(), len(self.voters()) // 2 + 1), self.lab.now()
+        self.say("lost_majority", lost)
+        self.lab.kill(*lost)
+        self.lab.note("recovered", done=self.recover(*(node for node in self.members if node not in lost)))
+        self.lab.note("new_group", t0=t0)
+        for run in queued[len(queued) // 2:]:
+            self.lab.ask("wait", run, out=True, job=job, must="D65", why="it had been queued before a recovery")
+        self.restart(random.Random(self.seed), lost)
+        self.healed()
+        self.lab.note("recovered", done=self.recover())
+        self.lab.note("amnesia", t0=t0)
+
     def keyed_task(self: Any, rng: random.Random, client: str) -> None:
         """Sends one key twice at once, from clients that may be killed, and then repeats a command until it has every result."""
         job = rng.choice([job for job in self.clients.jobs if job != "Counting-once"])

@@ -1,18 +1,21 @@
 """The scenarios that need more than the faults of processes and links, and the list of them all."""
 import contextlib, glob, os, random, resource, shutil, signal, socket, subprocess, time, urllib.error, urllib.request
 import lab as labs
+from archiving import Archiving
 from clients import ENDLESS, UNDETERMINED
 from deleting import Deleting
 from faults import Faults, both_ways
 from keeping import Keeping
+from lab import ALL_HANGS, SYNCS_HANG, SYNCS_LIE
 from queueing import Queueing
+from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
+from spilling import Spilling
 
-SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Deleting, Keeping, Queueing, Renting):
+class Scenarios(Faults, Archiving, Deleting, Keeping, Queueing, Recomputing, Renting, Spilling):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -230,9 +233,9 @@ class Scenarios(Faults, Deleting, Keeping, Queueing, Renting):
         self.must_save("D7", f"the leader's machine had the fault {kind}", limit=90)
         self.lab.set_machine(node, disk=0)
 
-    def dead_disk(self, rng):
+    def dead_disk(self, rng, nodes=None):
         """Every call fails, under a running node, until its machine is restarted."""
-        with self.taking(self.choose(rng, 1)) as (node,):
+        with self.taking(nodes or self.choose(rng, 1)) as (node,):
             self.say("dead_disk", [node])
             self.lab.stop_disk(node)
             time.sleep(rng.uniform(5, 12))
@@ -665,6 +668,8 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "crashed_aggregator": (5, None, {}), "recovered_apart": (5, None, {}), "interrupted_recovery": (5, None, {}),
              "refusals": (3, None, {}), "quick_restarts": (3, None, {}), "frequent_kills": (7, None, {}),
              "bare_majority": (8, None, {}), "scaled_down": (7, None, {}), "unreachable_results": (3, None, {}),
-             "deleted_runs": (3, None, {}),
+             "deleted_runs": (3, None, {}), "archived_runs": (3, None, dict(archived=True)), "audited_runs": (4, None, {}),
+             "confirmed_runs": (6, None, dict(node_options=odd_nodes_are_twins, init_options=["--confirm"])),
+             "spoilt_spills": (5, None, dict(own_disks=True)), "recovered_queue": (5, None, {}),
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

@@ -1,0 +1,69 @@
+"""A scenario for the archive and its witness, which `Scenarios` mixes in, and the judge of what only it records."""
+import concurrent.futures, random, shutil, subprocess, time
+from collections.abc import Iterator
+from typing import Any
+from records import Event, expected_files, said
+
+
+class Archiving:
+    def archived_runs(self: Any, minutes: float) -> None:
+        """Clients archive their runs while they, the nodes and the archive fail. Then every machine goes back, whole."""
+        self.pace = 0.5
+        self.at_random(minutes, ["kill", "disk", "read_only_archive"] * 2 + ["copy", "pause", "partition", "kill_all"], 1, 12)
+        self.clients.stop.set()
+        for thread in self.clients.threads:
+            thread.join()
+        self.healed()
+        while self.lab.ask("status")["rc"] == 0 and self.clients.runs("running"):
+            time.sleep(1)
+        self.lab.ask("archive", staged=True, archive_must=0)
+        runs = self.clients.runs()
+        self.lab.kill(*self.members)
+        with concurrent.futures.ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda run: self.read_archive(run["identity"], run["program"].split("~")[0], run["results"]), runs))
+        self.go_back_whole()
+
+    def read_only_archive(self: Any, rng: random.Random) -> None:
+        self.say("read_only_archive")
+        subprocess.run(["mount", "--bind", "-o", "ro", self.lab.archive, self.lab.archive], check=True)
+        self.wait(rng, 4, 20)
+        subprocess.run(["umount", "--lazy", self.lab.archive], check=True)
+
+    def read_archive(self: Any, run: str, job: str, count: int) -> None:
+        self.lab.ask("results", run, "--archive", self.lab.archive, out=True, staged=True, job=job, archived=count)
+
+    def go_back_whole(self: Any) -> None:
+        """Only the archive, and the folder of a client that is not heard from again, know of the last run."""
+        copies = {node: self.lab.copy_disk(node) for node in self.members}
+        folders = {node: shutil.copytree(self.lab.folder_of(f"node{node}"), self.lab.fresh("copy-conf")) for node in self.members}
+        self.restart(random.Random(self.seed), self.members)
+        self.healed()
+        last = self.clients.submit(self.clients.any_job(), out=True, client="last", staged=True, archive_must=0, forgotten=True)
+        t0, run = self.lab.now(), last["json"]["identity"]
+        self.say("restore", copies)
+        self.lab.reboot(*self.members)
+        for node in self.members:
+            self.lab.replace_disk(node, copies[node])
+            shutil.rmtree(folder := self.lab.folder_of(f"node{node}"))
+            shutil.copytree(folders[node], folder)
+            self.lab.start(node)
+        self.await_listening(self.members)
+        for op, *words in ["status"], ["results", 1], ["runs"], ["submit", "tangle", "--detach"]:
+            self.lab.ask(op, *words, client="newcomer", staged=True, archive_must=1)
+        self.lab.note("recovered", done=self.recover())
+        self.lab.note("new_group", t0=t0)
+        self.read_archive(run, last["job"], len(last["files"]))
+        self.lab.ask("verify", run, "--archive", self.lab.archive, staged=True, archive_must=0)
+
+
+def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
+    """Yields whether a promise held, its number, and what to say if it did not."""
+    for e in (e for e in events if "archived" in e):
+        right = e["files"].items() <= expected_files(events, e["job"]).items()
+        yield right and len(e["files"]) == e["archived"], "D63", f"the archive lacks results, or has others: {said(e)}"
+    for e in (e for e in events if "archive_must" in e):
+        yield e["rc"] == e["archive_must"], "D64" if e["archive_must"] else "D63", said(e)
+    for e in (e for e in events if "clients have been told of things" in e.get("err", "")):
+        yield bool(e.get("archive_must")), "D64", f"a sound cluster was refused: {said(e)}"
+    if refusals := [e for e in events if e.get("archive_must")]:
+        yield any("the archive" in e["err"] for e in refusals), "D64", f"no refusal names the archive: {said(refusals[-1])}"
