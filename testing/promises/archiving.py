@@ -9,6 +9,11 @@ class Archiving:
     def archived_runs(self: Any, minutes: float) -> None:
         """Clients archive their runs while they, the nodes and the archive fail. Then every machine goes back, whole."""
         self.pace = 0.5
+        follower = self.lab.in_background(self.save_something)
+        while follower.is_alive() and not self.clients.runs("running"):
+            self.lab.ask("status")
+        self.read_only_archive(random.Random(self.seed))
+        follower.join()
         self.at_random(minutes, ["kill", "disk", "read_only_archive"] * 2 + ["copy", "pause", "partition", "kill_all"], 1, 12)
         self.clients.stop.set()
         for thread in self.clients.threads:

@@ -670,6 +670,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "bare_majority": (8, None, {}), "scaled_down": (7, None, {}), "unreachable_results": (3, None, {}),
              "deleted_runs": (3, None, {}), "archived_runs": (3, None, dict(archived=True)), "audited_runs": (4, None, {}),
              "confirmed_runs": (6, None, dict(node_options=odd_nodes_are_twins, init_options=["--confirm"])),
-             "spoilt_spills": (5, None, dict(own_disks=True)), "recovered_queue": (5, None, {}),
+             "spoilt_spills": (5, None, dict(own_disks=True, jvm_options="-Didem.spill=true")), "recovered_queue": (5, None, {}),
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}
