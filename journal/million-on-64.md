@@ -19,6 +19,7 @@ The status, at about 270 s, shows that nothing had committed for 127 s, and node
 | An abandoned epoch's uploads went on to their ends. | They stop. | `BlobStoreTest` |
 | Half a layer from a sender that had died stayed for five minutes. | It goes with its epoch. | `BlobFolderTest` |
 | Only the leader that had seen a repaired copy in use knew it for a layer. To the next one it was an orphan, which stays for 30 minutes. A cut of a tenth has about a quarter of all layers repaired, and a leader lasts a minute. | The disk marks such copies. | `LayerRepairTest`, `BlobFolderTest` |
+| An epoch that is carried through losses keeps the layers of lost shards, and those of each earlier seal. | A layer that finds no room for 10 s fails, its epoch is abandoned, and the next one begins with that room. | `SmallDisksTest` |
 | Layers could take all but 32 MiB, and results stop at the same line. | Layers leave an eighth of what they take. A fixed reserve would have refused small runs on a laptop's full disk. | `BlobFolderTest` |
 
 A disk now holds its share of the committed checkpoints and their repairs, of any fallbacks, and of one open epoch.
@@ -45,3 +46,47 @@ and reached 1.9 GB first. An old generation of 1.5 GB gave a notice of 3 s, on t
 
 Now the notice goes by the limit, so it stands for about a fifth of the way from one full collection to the next. The standing notice had also covered long young collections, which in that probe were five to seven times as slow while the heap grew.
 So those have a forecast of their own.
+
+### Why the shards were uneven
+Besides those restarts, the faults empty ten nodes a minute. The placer gives them nothing back: the busiest node is a hub's, so by its cost no move would gain anything. And a move stalls the run as a loss does.
+So we even the nodes where shards move anyway, at a failover. That had shunned every empty node. A new leader took them all for cold, though seven in ten had only been paused or cut off, and none could take over an equal part of what was lost.
+
+`ReturnedNodesTest` plays ten minutes of such faults against the placer alone, with 20 equal shards to each of 64 nodes. These are the most shards on a node, for three seeds.
+
+| | after 3 minutes | after 10 |
+| --- | --- | --- |
+| before | 31, 33, 30 | 53, 43, 50 |
+| hosts say whether they are warm | 30, 32, 30 | 53, 43, and one stopped early |
+| or: a node with less than its share may take a shard for every two cores | 28, 29, 27 | 44, 38, 44 |
+| both | 27, 28, 27 | 38, 36, 40 |
+| both, and cold nodes come before those with 1.5 times their share | 27, 28, 27 | 34, 34, 35 |
+
+Hubs still go to warm nodes, in equal parts. None of this was timed on machines.
+
+### The remedies on processes
+Seven nodes shared three cores of a busy machine, under the standard faults, and we sampled the fullest folder of blobs every 5 s. Each row is one run, and the old build was not run beside it.
+
+| work | heaps | outcome | the fullest disk |
+| --- | --- | --- | --- |
+| `medium` | 1,500 MiB | the right bytes in 73 s, through five faults | 159 MiB at most |
+| `million-short --every=25 --set samples=4` | 1,700 MiB | about 8 of 42 results when it was stopped at 420 s | between 248 and 713 MiB from 75 s on |
+
+The second did not keep up with its faults. Replays and epochs took longer than the 10 s between two, the leader changed without cause, and nodes ran out of heap at least four times. Its disks stayed bounded all the same:
+at the end they held layers of only two committed epochs and the open one, which was the 85th. A four-hundredth of `million` did not fit in heaps of 1 GiB at all, since a cut keeps all the events.
+
+## Second run
+**Question.** With those remedies, and [checkpoints at a trough](spilling-the-logs.md#under-faults-on-64-machines), does it finish, and how long does each fault stop it?
+
+**It finished in 267 s with the right bytes, against a target of 180.** This was one run of `922f11e4`, with seed 1 and with spills still on. The first result came after 16 s, and there were 29 recoveries.
+Ten disks that we looked at in mid-run held 0.9 to 3.0 GiB. Seventeen waits for a result were over 2.6 s, and came to 83 s; the longest was 9.6 s.
+
+| seconds of the path's 254 | what |
+| --- | --- |
+| 110 | batches on their way (73), waiting for a link's window or being sent again (22), and waiting for a socket (15) |
+| 69 | replays (32), failovers (22) and fetches (14), mostly of books |
+| 31 | objects running, of which books are 16 |
+| 21 | waiting for a core |
+| 15 | taking messages in and sending them |
+
+In one status, 58 of 408 cores were busy. **So the next bottleneck is the network.** Hops took 0.18 s a period, against 0.11 in the first run, in which few epochs committed.
+Our guess is that checkpoints, which now come often and through wider windows, share the books' links with the claims. That has not been tested.
