@@ -163,7 +163,8 @@ final class SubmitCommand extends Subcommand {
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
-            lastWords.replace("run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`");
+            String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";
+            lastWords.replace(goesOn);
             if (twinOf == null) {
                 submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
             }
@@ -173,7 +174,10 @@ final class SubmitCommand extends Subcommand {
             String news = candidate.name() + " is run " + run.id()
                     + (isRetry && twinOf == null ? ", which had that key already" : "");
             if (booking.checks().confirm() && !twinElsewhere) {
+                lastWords.replace(
+                        "interrupted; run " + run.id() + " may lack its twin, so " + TwinSubmitter.remedy(run.id()));
                 TwinSubmitter.submitIfLacking(client, run.id(), argumentsOfTwin(), stderr());
+                lastWords.replace(goesOn);
             }
             if (detach) {
                 json.print(Long.toString(run.id()), new Json());

@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.report.ProgressLine;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.twin.Sides;
@@ -15,9 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Submits a run's twin from another process, without the optimizing compiler. That process checks and wires the program anew. */
 final class TwinSubmitter {
+    private static final int TRIES = 3;
+
     private TwinSubmitter() {}
 
     /** Refuses a cluster on which a twin could never run. */
@@ -38,19 +42,40 @@ final class TwinSubmitter {
      */
     static void submitIfLacking(ClusterClient client, long run, List<String> arguments, PrintWriter err)
             throws IOException, InterruptedException {
-        RunStatus status = client.numbered(run);
-        if (status.phase() != Phase.RUNNING || !status.origin().checks().confirm() || hasTwin(status, client)) {
-            return;
-        }
-        Process process = start(status.identity(), arguments);
-        try (var _ = new ProgressLine(err, () -> "wiring the twin of run " + run)) {
-            String said = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-            if (process.waitFor() != ExitCode.DONE) {
-                String why = said.strip().lines().reduce((_, last) -> last).orElse("exit code " + process.exitValue());
-                throw CommandException.runFailed("the twin of run " + run + " could not be submitted (" + why
-                        + "), so the run saves nothing; repeat the submission with --twin-of " + run
-                        + ", or cancel it");
+        Optional<String> failure = Optional.empty();
+        try {
+            for (int tries = 0; tries < TRIES; tries++) {
+                // This waits for a cluster that is restarting, which the new process would not.
+                RunStatus status = client.numbered(run);
+                if (status.phase() != Phase.RUNNING || !status.origin().checks().confirm() || hasTwin(status, client)) {
+                    return;
+                }
+                failure = trySubmitting(status, arguments, err);
+                if (failure.isEmpty()) {
+                    return;
+                }
             }
+        } catch (ClusterException e) {
+            failure = Optional.of(String.valueOf(e.getMessage()));
+        }
+        throw CommandException.runFailed("the twin of run " + run + " could not be submitted (" + failure.orElseThrow()
+                + "), so the run saves nothing; " + remedy(run));
+    }
+
+    static String remedy(long run) {
+        return "repeat the submission with --twin-of " + run + ", or cancel it";
+    }
+
+    /** Says why it failed, if it did. */
+    private static Optional<String> trySubmitting(RunStatus run, List<String> arguments, PrintWriter err)
+            throws IOException, InterruptedException {
+        Process process = start(run.identity(), arguments);
+        try (var _ = new ProgressLine(err, () -> "wiring the twin of run " + run.id())) {
+            String said = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+            return process.waitFor() == ExitCode.DONE
+                    ? Optional.empty()
+                    : Optional.of(
+                            said.strip().lines().reduce((_, last) -> last).orElse("exit code " + process.exitValue()));
         } finally {
             process.destroy();
         }
