@@ -87,6 +87,7 @@ class Lab:
             os.makedirs(self.archive)
             self.init_options += ["--archive", self.archive]
         self.unlike, self.hosts, self.own_folders = unlike, hosts, own_folders
+        self.chunks = {}  # The hashes of the blobs that make up a large result, by its own.
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
@@ -296,6 +297,7 @@ class Lab:
 
     def await_copies(self, nodes, results, limit):
         nodes = [node for node in nodes if "worker" not in self.node_options(node)]
+        results = {blob for sha in results for blob in self.chunks.get(sha, [sha])}
         wanted, deadline = COPIES_KEPT[min(6, len(set(map(self.machine_of, nodes))))], self.now() + limit
         while True:
             voters = self.voters()

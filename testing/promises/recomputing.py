@@ -1,5 +1,5 @@
 """Scenarios for twins and for audits in parts, which `Scenarios` mixes in, and the judge of what only they record."""
-import collections, random, subprocess
+import collections, contextlib, hashlib, os, pathlib, random, subprocess
 from collections.abc import Iterator
 from typing import Any
 from records import Event, expected_files, listed_runs, said
@@ -10,6 +10,20 @@ FAULTS = ["kill", "kill_an_owner", "disk", "pause"] * 2 + ["copy", "partition", 
 
 def odd_nodes_are_twins(node: int) -> list[str]:
     return ["--twin"] * (node % 2)
+
+
+def chunks_of(result: bytes, blobs: set[str]) -> set[str]:
+    """Names the blobs that a result is made of. Any part that is in none of those files is given as one more."""
+    names, sizes, chunks, rest = set(map(os.path.basename, blobs)), set(), set(), memoryview(result)
+    for path in blobs:
+        with contextlib.suppress(FileNotFoundError):
+            sizes.add(os.path.getsize(path))
+    while rest:
+        starts = (rest[:size] for size in sorted(sizes, reverse=True) if 0 < size <= len(rest))
+        chunk = next((start for start in starts if hashlib.sha256(start).hexdigest() in names), rest)
+        chunks.add(hashlib.sha256(chunk).hexdigest())
+        rest = rest[len(chunk):]
+    return chunks
 
 
 class Recomputing:
@@ -41,6 +55,9 @@ class Recomputing:
             self.over.wait(10)
         self.lab.note("audited", job=job, rc=answer["rc"], files=answer["files"], run=answer["json"].get("identity"), why=said(answer))
         if tapes := [name for name in answer["files"] if name.startswith(TAPES) and answer["rc"] == 0]:
+            for name in (name for name in tapes if os.path.getsize(f"{folder}/{name}") > 1 << 20):
+                chunks = chunks_of(pathlib.Path(folder, name).read_bytes(), self.blobs())
+                self.lab.chunks.setdefault(answer["files"][name], set()).update(chunks)
             self.lab.ask("verify", *program, f"--out={folder}", "--part=1/1", staged=True, tape_altered=False)
             with open(f"{folder}/{max(tapes)}", "ab") as tape:
                 tape.write(b"0")
