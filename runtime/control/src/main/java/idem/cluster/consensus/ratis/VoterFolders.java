@@ -176,7 +176,8 @@ public final class VoterFolders implements VoterDisk {
 
     @Override
     public Replica create(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
-        // A seat in a data folder that has lost its other files would pass for one of the first format, and stop the node's next start.
+        // A seat in a data folder that has lost its other files would pass for one of the first format, and stop the
+        // node's next start.
         if (Files.notExists(root) && Files.notExists(root.resolveSibling("lock"))) {
             throw new IOException(root + " has vanished");
         }
