@@ -27,3 +27,21 @@ The longest waits were 2.6 and 2.0 s after the cut, and 5.2 s after the group's 
 
 ## Second series
 **Question.** On 200 machines, a third of `night` now takes 28.6 s under the standard faults. Does the whole of it keep that time on 499, in the worst of three runs and with a fresh seed? And what does `flood` take there?
+
+**It does not.** [The figures](../docs/performance.md#on-499-machines) are from `98ac80df`. The fresh seed was 770119, and its bytes are those of a separate loop in C, which also gives `medium`'s recorded hash.
+
+| seconds | the run | accepted | result 50 | result 300 | `network` and `approach` | `core` | `failover` | `fetch` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| seed 1 | 34.0 | 3.7 | 10.5 | 28.0 | 14.1 | 5.6 | 1.0 | |
+| the fresh seed | 48.9 | 3.9 | 12.3 | 31.7 | 18.9 | 8.6 | 6.7 | |
+| seed 1 | 54.2 | 2.7 | 10.1 | 29.5 | 16.4 | 5.7 | 3.5 | 15.2 |
+| `flood`, no faults | 40.7 | 2.3 | 8.1 | 33.7 | 19.5 | 5.3 | 1.0 | |
+
+## The next bottlenecks
+1. **The cut,** from 34.5 to 42.5 s. Its verdict took 2.1 and 2.6 s. In the third run one shard's fetch then took 14.5 s, and so ended 9 s after the cut did. We infer that all its checkpoint's holders were cut off; the nodes' logs were not kept.
+   That run's client had not exited 8 s after the last result, when its limit stopped it, though the run had finished a few seconds later. We don't know why. The second run also lost the group's node, which took 3.6 s to replace.
+2. **Hops,** which are about half of the rest. Each run had about eight of 0.3 to 0.4 s, whose [cause is not known](the-slowest-machine.md#second-series).
+3. **The start.** Acceptance took up to 1.7 s longer than on 200 machines, and the first periods' tasks still take 1 to 2 s in cold code.
+4. `flood` had a failover though no fault was injected.
+
+No run was without [the relief of bottlenecks](the-slowest-machine.md#relieving-a-bottleneck). Apart from that fetch, the worst ordinary node was 2.1 to 4.3 s of the path, against 4.5 and 6.9 s in the first series.
