@@ -167,6 +167,22 @@ class BlobStoreTest {
     }
 
     @Test
+    void aHolderThatWasCutOffIsAskedAgainOnceItIsBack() throws Exception {
+        Blobs blobs = start(Shelves.machines(2));
+        var blob = new BlobRef(Sha256.of(bytes(100)), 100, List.of(1));
+        shelves.pause(1);
+        shelves.suspected.add(1);
+        CompletableFuture<byte[]> get = blobs.get(blob);
+        assertStillTrying(get);
+
+        shelves.serveOnly(1, bytes(100));
+        shelves.suspected.remove(1);
+
+        assertThat(get.get(Disks.LONG_TIMEOUT.toSeconds() / 2, TimeUnit.SECONDS))
+                .isEqualTo(bytes(100));
+    }
+
+    @Test
     void aNodeThatIsCutOffConfirmsNothing() throws Exception {
         Blobs blobs = start(Shelves.machines(3));
         shelves.stop(1);

@@ -175,6 +175,7 @@ final class Get {
         private final int offset;
         private final Queue<Integer> untried = new ArrayDeque<>();
         private final Set<Integer> pending = new HashSet<>();
+        private final Set<Integer> away = new HashSet<>();
         /** The holders whose latest answer was that they have no copy. */
         private final Set<Integer> missing = new HashSet<>();
 
@@ -212,6 +213,9 @@ final class Get {
 
         private void await(Disk disk) {
             awaited = disk.id();
+            if (hasReturned(disk.id())) {
+                pending.remove(disk.id());
+            }
             if (pending.add(disk.id())) {
                 missing.remove(disk.id());
                 ask(disk);
@@ -220,6 +224,15 @@ final class Get {
                 disks.shun(disk);
                 tryNextHolder();
             });
+        }
+
+        /** A question to a holder that was cut off is lost, and its call may take many seconds more to fail. */
+        private boolean hasReturned(int id) {
+            if (disks.isLive(id)) {
+                return away.remove(id);
+            }
+            away.add(id);
+            return false;
         }
 
         private void ask(Disk disk) {
