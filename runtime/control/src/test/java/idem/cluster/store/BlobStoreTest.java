@@ -178,8 +178,7 @@ class BlobStoreTest {
         shelves.serveOnly(1, bytes(100));
         shelves.suspected.remove(1);
 
-        assertThat(get.get(Disks.LONG_TIMEOUT.toSeconds() / 2, TimeUnit.SECONDS))
-                .isEqualTo(bytes(100));
+        assertThat(get.get(5, TimeUnit.SECONDS)).isEqualTo(bytes(100));
     }
 
     @Test
