@@ -1,9 +1,27 @@
 # The promises at a83363f7
 
 The new data path, input and results in chunks, workers, zones and notice had not been checked together under faults on real processes.
-An independent review added rows D49 to D59 and three scenarios, and ran 23 audits. [The verdicts](../docs/promises.md#verdicts) list them. The one on 33 nodes was:
+An independent review added rows D49 to D59 and three scenarios, and ran 23 audits. [The verdicts](#the-verdicts) list them. The one on 33 nodes was:
 
     testing/promises/audit --scenario aimed --nodes 33 --heap 300m --minutes 1.5 --jobs '^catloss' --own-folders --submitters 2 --think 8
+
+## The verdicts
+| Commit | Audits | Faults | Runs | Results | Broke |
+| --- | --- | --- | --- | --- | --- |
+| `a83363f7` | `chunks`, `lost_zone`, `preempted`, `crashed_aggregator`, `voters_first`, `power_cuts`, `bare_majority`, `back_to_back`, `neighbours`, `lost_state`, `examples`, and `aimed` with `catloss` on 33 nodes | 195 | 242 | 9,398 | D11 |
+| `1193a3e0`, which differs by a message and the dashboard's page | `grid`, `long_cuts`, `roomy_neighbours` | 46 | 63 | 4,771 | nothing |
+| `f5d8aaeb`, before a fix to the failure detector | `storm`, `trimmed`, `unreachable_results`, `one_node`, `two_nodes`, `chunks`, `lost_zone`, `preempted` | 125 | 77 | 2,320 | nothing |
+
+| Row | Verdict |
+| --- | --- |
+| D11 | **Broken** once, in `examples`. A client that was cut off printed stack traces before its error. Its exit code was right. |
+| U4, D7, D43 | **Still broken,** by [`old-disk-loses-its-lease` and `finished-run-is-not-computed-again`](../docs/known-issues.md). The audits that showed them were not repeated. |
+| D57 | Held, in four commands outside any audit. |
+| D58, D59 | The bytes were right, but nothing checked that vectors were used, or that a hub had a machine to itself. |
+| U5, U8, U10, D17, D18, D21, D22, D25, D30, D31, D33 to D37, D40, D44 to D46, D56 | Not checked on these commits. Nor were full or hung disks, or a long queue. |
+| P1 to P5, and the other U and D rows | Held, for these jobs and faults. |
+
+At `f5d8aaeb` all 22 planted mistakes were noticed.
 
 ## A stack trace from a client that gives up
 In `examples`, a `submit` on a machine that was cut off for 3 s found no node, and exited with 1. Before its error it printed Netty's `RejectedExecutionException: event executor terminated`, which breaks D11.
