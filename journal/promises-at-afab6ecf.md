@@ -1,7 +1,7 @@
 # The promises at afab6ecf
 
 Twins, spot checks, audits, deletion, the archive, spills and format 6 were new, and the last check had run no recovery and no upgrade.
-An independent review added rows D60 to D69 and five scenarios, and ran 42 audits. [The verdicts](../docs/promises.md#verdicts) list them.
+An independent review added rows D60 to D69 and five scenarios, and ran 43 audits. [The verdicts](../docs/promises.md#verdicts) list them.
 Their counts of runs and results leave out twins, and runs that were audited or deleted. Each upgrade was a storm of one minute on three nodes, with `--upgrade-from` a build of `b6d3a6d5` or `b606e34e`.
 
 ## What broke
@@ -19,10 +19,9 @@ Runs that a scenario deletes had been left out of every other check. What was fe
 
 ## The main job
 `flood` under the standard faults, on six nodes with about a quarter of a core each, had saved 13 of 402 results after five minutes, and was stopped with no verdict.
-`medium` took 210 s in the same conditions, with one stall of 64 s. With a core for each node it took 34 s, so only three faults struck it.
+`medium` took 210 s in the same conditions, with one stall of 64 s. With a core for each node it took 34 s, so only three faults struck it, and `flood` took 229 s, with no stall over 8 s.
 
 ## What the new scenarios don't show
 - No machine computes wrongly, so they show that twins and spot checks raise no false alarm, and not that they catch anything.
-- In `spoilt_spills`, two of the six faults made a node restart for a spill that it could not read back. One of those gave `null` as its reason. No flipped byte was read back.
-- `spoilt_spills` ran while spilling was the default, and not since it has had to turn that on.
+- In the two audits of `spoilt_spills`, five of twelve faults made a node restart for a spill that it could not read back. Two of those gave `null` as the reason. No flipped byte was read back.
 - `recovered_queue` asks only that the back half of the queue finish, since the front may have begun before the fault.
