@@ -253,6 +253,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
+- [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-check-fells-leader-after-leader](second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
@@ -314,6 +315,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-then-recover-in-a-copy-founds-again](up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
+- [vanished-folder-comes-back-in-format-0](vanished-folder-comes-back-in-format-0.md): A new seat made a vanished data folder again, and its node could not start on that.
 - [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [verify-fills-the-heap-with-late-allocation](verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run started too much work if that took its memory late, or too little.
