@@ -57,6 +57,7 @@ More nodes add more. To see a run in which sampling is as cheap as with AVX-512,
 
 A first round met a busy host. Pekko took 23.0 s and 8 nodes 33.1, and the run on 2 nodes was cut off by the round's limit of 170 s, which also had to cover computing the right answer.
 Sampling is about 220 of those core-seconds. Two seconds pass before the run is accepted. So with AVX-512, Idem may well be behind.
+[It is.](../docs/performance.md) One node of 32 cores kept only about 20 of them busy, where eight nodes kept 29, and we have not found out why.
 
 ## Six new loops
 An independent review wrote them before it had read the compiler. Each figure is the time with AVX-512 over plain Java's, from one run of `scripts/bench-loops` on a busy machine.
