@@ -16,7 +16,6 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
 - [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
-- [oasis-in-batches](oasis-in-batches.md): why the example `oasis` sends 64 events in a request.
 
 ## The check
 - [the-graph-from-a-copy](the-graph-from-a-copy.md): finding who can call whom by copying each object.

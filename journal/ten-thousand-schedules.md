@@ -1,7 +1,7 @@
 # Ten thousand schedules with wider faults
 
 The generator of `ClusterSchedulesTest` waits for the cluster to settle, and every fault of it passes. An independent review wrote a rough one without those limits, which is not part of the project.
-It draws faults from time 0, up to three times as many, as many stale disks as [the table](../docs/failures.md#disks) allows, removals, machines that never return, cuts that stay,
+It draws faults from time 0, up to three times as many, as many stale disks as [the table](../docs/internals/control-group.md#disks) allows, removals, machines that never return, cuts that stay,
 destroyed checkpoints, slow logs and links, and up to three runs, of which some are cancelled. Its checkers are the simulator's own.
 
 The seeds 4100000000 to 4100009999 ran on `1293f960`, with 16 programs. **None broke P1, P2, P3 or P5, and none forked the history.** They had 15,391 finished runs, 31,039 elections, 20,244 disks wiped or put back,
@@ -12,7 +12,7 @@ The seeds 4100000000 to 4100009999 ran on `1293f960`, with 16 programs. **None b
 | 9,527 | They passed. |
 | 434 | A machine never returned, and a restart of others left the group [waiting for it](bugs/a-majority-waits-for-one-dead-voter.md). The generator then did as the README advises, and started that node on an empty disk. They all passed after that. |
 | 1 | The same, but the generator overlooked that the machine had a seat. |
-| 33 | A first voter that had yet to hear of the first election counts as lost, as one whose disk went back to then does. With the stale disks, too few had their seat, and the group waited. That is [the table's last row](../docs/failures.md#disks). Two were replayed, and the rest were judged by what their disks held. |
+| 33 | A first voter that had yet to hear of the first election counts as lost, as one whose disk went back to then does. With the stale disks, too few had their seat, and the group waited. That is [the table's last row](../docs/internals/control-group.md#disks). Two were replayed, and the rest were judged by what their disks held. |
 | 3 | [A pair's link stayed broken](bugs/pair-with-a-broken-link-waits.md). That bug was not known. |
 | 2 | One long loop of `fanout` outlasted the watchdog's 600 s. With more patience they passed, after 749 and 768 s. |
 

@@ -1,7 +1,7 @@
 # `cluster up` killed every node if one could not start
 
 **The killing is fixed, but the cluster still does not answer without that node.** After all have stopped, any disk may be stale, so
-[the control group waits for every voter's node](../../docs/failures.md#disks), or for `cluster recover`. That is by design.
+[the control group waits for every voter's node](../../docs/internals/control-group.md#disks), or for `cluster recover`. That is by design.
 
 **Found by.** An independent review.
 

@@ -2,7 +2,7 @@
 import collections, contextlib, fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time, zipfile
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/operations.md.
+COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/failures.md.
 DELAYS_MS = 20, 100, 350, 900
 SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2  # As in machine.c.
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2

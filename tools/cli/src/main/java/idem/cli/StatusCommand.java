@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         description = {
             "Show each node's health, and why a run is slow or stuck.",
             "It names what sets the pace, the busiest classes and objects, who waits for what at which line,"
-                    + " the deepest queues, and where the latest results' time went. docs/operations.md explains each column."
+                    + " the deepest queues, and where the latest results' time went. docs/monitoring.md explains each column."
         })
 final class StatusCommand extends ClientCommand {
     /** Longer than an election, and short enough that "no leader" is an answer rather than a hang. */

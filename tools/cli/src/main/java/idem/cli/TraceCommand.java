@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
         description = {
             "Show where a run's time went, by following its critical path.",
             "It lists the time by kind of wait, by class and by node, and the longest waits. It works while the run"
-                    + " goes on and after it has stopped. docs/operations.md explains each kind."
+                    + " goes on and after it has stopped. docs/monitoring.md explains each kind."
         })
 final class TraceCommand extends ClientCommand {
     @Mixin
