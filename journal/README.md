@@ -100,6 +100,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [dashboard-as-a-client](dashboard-as-a-client.md): why no node serves a web page.
 
 ## Speed and scale
+- [earlier-figures](earlier-figures.md): the measurements of earlier builds, with their plots.
 - [taking-turns](taking-turns.md): shards that share a worker for a slice, where a small program starts, and what short rounds still cost.
 - [baseline](baseline.md): the first commit that did the main job, against which later ones are measured.
 - [data-path-speed](data-path-speed.md): what a request costs, and each attempt to lower it.

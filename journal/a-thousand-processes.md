@@ -2,7 +2,7 @@
 
 **Problem.** `medium` ran on 100 processes at 209 MiB each, and on 250 it timed out. On 600 real machines the leader changed
 four times in the 8 s after a submission. Everything here was measured on a shared 32-core VM with other work on it, from
-`/proc`, with seed 4711. Single runs there vary by a third. [The final figures](../docs/performance.md#many-processes-on-one-machine)
+`/proc`, with seed 4711. Single runs there vary by a third. [The final figures](earlier-figures.md#many-processes-on-one-machine)
 are elsewhere.
 
 ## A small node

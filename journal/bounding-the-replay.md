@@ -2,7 +2,7 @@
 
 **Problem.** `tally` served new requests 1.2 to 4.6 s after losing its ledger, depending on the moment, against a target of 5 s
 for it and of 3 s for any kill. Figures here are from the shared VM, which was busy, with 5 nodes of 1 GiB unless they say
-otherwise. The full series is in [performance.md](../docs/performance.md#recovery).
+otherwise. The full series is in [performance.md](earlier-figures.md#recovery).
 
 ## Where the time went
 The logs of one kill, just after a call for checkpoints, which cost 3.7 s:

@@ -23,7 +23,7 @@ apart. The lost carries can differ by -127 to 127, so its bound is 2<sup>-56</su
 `verify` does not use the cache, so it would catch a wrong entry.
 
 ## What it gains
-[The whole commands' times](../docs/performance.md#tables-and-large-files) are in the docs. These are of the two builds in turn, each with three warm nodes, all on three cores of a busy machine. All sums were DuckDB's, and all manifests had the same hashes.
+[The whole commands' times](earlier-figures.md#tables-and-large-files) are in the docs. These are of the two builds in turn, each with three warm nodes, all on three cores of a busy machine. All sums were DuckDB's, and all manifests had the same hashes.
 
 | input | seconds before | after | the client's core-seconds before | after |
 | --- | --- | --- | --- | --- |

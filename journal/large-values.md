@@ -7,7 +7,7 @@ We wrote two such programs. In `scenarios`, 1,000 objects with 40 MB in all each
 
 ## Results
 
-[The latest figures](../docs/performance.md#other-shapes-of-program) are three runs each of 100 days and 12 rounds, on the quiet VM. At worst, `scenarios` takes 0.66 of the
+[The latest figures](earlier-figures.md#other-shapes-of-program) are three runs each of 100 days and 12 rounds, on the quiet VM. At worst, `scenarios` takes 0.66 of the
 plain loop's time, and `transpose` 1.4 times it, with heaps of 4 GiB. The reference takes 2.1 and 5.9 times the plain loop's CPU, where the aim was 3.
 
 **In 2,300 MiB, `transpose` did not finish,** until [a later fix](bugs/queued-arrays-fill-the-heap.md). The single run below was too kind. None of three runs of 12 rounds finished on the quiet VM. On the shared one, the run failed with "ran a node out of

@@ -40,7 +40,7 @@ policies and events, scattered shards took 112.4 s when they were never moved, a
 
 ## `evening` under faults
 
-[faults-8.csv](../docs/data/faults-8.csv) has the time of every result and fault. Each node delayed what it sent by 1 ms
+[faults-8.csv](figures/faults-8.csv) has the time of every result and fault. Each node delayed what it sent by 1 ms
 plus up to 1.5 ms. Faults began 29 to 35 s after the launch, which is within seconds of the first result.
 
 | run | faults | recoveries | longest wait for a result |

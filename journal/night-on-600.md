@@ -28,7 +28,7 @@ The longest waits were 2.6 and 2.0 s after the cut, and 5.2 s after the group's 
 ## Second series
 **Question.** On 200 machines, a third of `night` now takes 28.6 s under the standard faults. Does the whole of it keep that time on 499, in the worst of three runs and with a fresh seed? And what does `flood` take there?
 
-**It does not.** [The figures](../docs/performance.md#on-499-machines) are from `98ac80df`. The fresh seed was 770119, and its bytes are those of a separate loop in C, which also gives `medium`'s recorded hash.
+**It does not.** [The figures](earlier-figures.md#on-499-machines) are from `98ac80df`. The fresh seed was 770119, and its bytes are those of a separate loop in C, which also gives `medium`'s recorded hash.
 
 | seconds | the run | accepted | result 50 | result 300 | `network` and `approach` | `core` | `failover` | `fetch` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

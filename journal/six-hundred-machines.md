@@ -46,7 +46,7 @@ target. We went ahead to learn whether the job finishes at all. A four-core VM w
 | 6 | about `de013f2` | 598 | none | 40 s | 311.8 s | It ended properly, with the right bytes. |
 
 In 5 and 6 the catalogue ran two periods ahead, not one. The faults of 5 began 12 s after submission, its kills kept unsynced
-writes, and its nodes were warm. [The plot](../docs/night.svg) shows every result.
+writes, and its nodes were warm. [The plot](figures/night.svg) shows every result.
 
 **The grid helped.** The VMs' monitoring listed at most four machines with missing links, where it had listed 15 to 50.
 
@@ -83,7 +83,7 @@ last small fixes. Both runs gave the right bytes. A sample took 1.1 to 4.1 ns, s
 | run | first result | last result | faults | longest wait | workers | idle | packets and KB, a node and period |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1: by our mistake, the faults began before the submission | 28.9 s | 201.1 s | 20 | 17.5 s | 31% | 33% | 203, 981 |
-| 2: [the faults began at 14.6 s](../docs/data/night-600-faults.csv) | 17.4 s | 204.2 s | 19 | 7.9 s | 29% | 34% | 226, 1,201 |
+| 2: [the faults began at 14.6 s](figures/night-600-faults.csv) | 17.4 s | 204.2 s | 19 | 7.9 s | 29% | 34% | 226, 1,201 |
 
 On the way there, with the same work for each node and the standard faults, one run each:
 
@@ -122,7 +122,7 @@ taken a majority, which the standard does not.
 
 ## With tasks lent, and the waits of that trace removed: 76 to 86 s
 
-**The target is met.** This was one sitting of 20 minutes on 600 one-core VMs, at `a016afc3`; [the figures](../docs/performance.md#on-separate-machines) are there. Against the list above:
+**The target is met.** This was one sitting of 20 minutes on 600 one-core VMs, at `a016afc3`; [the figures](earlier-figures.md#on-separate-machines) are there. Against the list above:
 [tasks are lent](lending-tasks.md), so a run moves 120 to 430 shards; [a round is one write](one-write-a-round.md); [a book's merge](runs-and-sorting.md) is cheaper; [the start](a-quick-start.md) is shorter;
 and [faults cost less](what-a-fault-waits-for.md). A sample took 1.2 to 2.7 ns, so the arithmetic needs 32 s. These VMs were a sixth faster than the last ones.
 

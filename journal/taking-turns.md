@@ -44,7 +44,7 @@ never seen such a run cross, begins by taking a hop to cost 5 ms. With nothing, 
 
 ## Measured
 
-[The latest figures](../docs/performance.md#other-shapes-of-program) are three runs each on the quiet VM, at `558484af`. Three nodes take at most 1.34 times as long as one, and Idem at most 0.74 of
+[The latest figures](earlier-figures.md#other-shapes-of-program) are three runs each on the quiet VM, at `558484af`. Three nodes take at most 1.34 times as long as one, and Idem at most 0.74 of
 Pekko's time. But **eight cores are slower than one,** in eight pairs of nine: by up to 13% for `rally`, 19% for `ring` and 25% for `arbiter`. That is at most 0.8 s of runs that take 2 to 4. It is a fixed cost. For `arbiter` with 1,000, 120,000 and 480,000 rounds, eight cores took 0.2, 0.7 and 0.4 s longer than one, and used 2 to 4 core-seconds more (once each, on the shared VM).
 The collector's pauses were the same, 131 ms against 148, but the node touched 280 MiB more, since its young generation grows with its cores. With that held at a one-core node's 192 MiB, eight cores
 took 3.0 and 3.1 s, against 3.4 and 4.0 as they are, and 3.6 and 4.1 for one core. So it would take a young generation that starts small and grows with the rate of allocation. Busy runs need the large one.

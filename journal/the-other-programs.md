@@ -4,7 +4,7 @@
 way of a value to 50,000 holders, and the recovery of `tally`'s ledger.
 
 All figures are single runs of 8 nodes with 4 cores on the shared VM, which was busy: equal runs of `stencil` differed by up
-to 40%. So only large effects show. The final figures are in [performance.md](../docs/performance.md#the-other-programs).
+to 40%. So only large effects show. The final figures are in [performance.md](earlier-figures.md#the-other-programs).
 
 ## `fanout`: memory that is touched for the first time
 
