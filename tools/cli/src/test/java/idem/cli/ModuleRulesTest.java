@@ -99,6 +99,8 @@ class ModuleRulesTest {
                         "ThreadLoop",
                         "Sockets",
                         "Secrets",
+                        "Authority",
+                        "Authenticator",
                         "VoterFolders",
                         "RestartMarkerFile",
                         "RatisReplica",

@@ -1,23 +1,22 @@
 package idem.testkit.cluster;
 
-import idem.cluster.index.RecordLog;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.store.RetentionClass;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** What one disk has synced. A write that its process did not live to finish has left nothing here. */
-final class ModelDisk implements RecordLog {
+final class ModelDisk {
     record Copy(String sha256, RetentionClass shelf) {}
 
     final String folder;
     final Map<Copy, byte[]> blobs = new LinkedHashMap<>();
     final Map<String, SeatState> seats = new LinkedHashMap<>();
-    private final List<byte[]> index = new ArrayList<>();
+    final ModelFile index = new ModelFile(new ArrayList<>());
+    final ModelFile changes = new ModelFile(new ArrayList<>());
     final Set<String> remade = new HashSet<>();
     final Set<String> repairedLayers = new HashSet<>();
     final Set<String> spoilt = new HashSet<>();
@@ -42,7 +41,8 @@ final class ModelDisk implements RecordLog {
         var copy = new ModelDisk(folder);
         copy.blobs.putAll(blobs);
         copy.seats.putAll(seats);
-        copy.index.addAll(index);
+        copy.index.records().addAll(index.records());
+        copy.changes.records().addAll(changes.records());
         copy.history = history;
         copy.mark = mark;
         copy.draws = draws;
@@ -62,24 +62,5 @@ final class ModelDisk implements RecordLog {
 
     boolean hasDurable(String sha256) {
         return blobs.containsKey(new Copy(sha256, new RetentionClass.Durable()));
-    }
-
-    @Override
-    public void append(byte[] content) {
-        index.add(content);
-    }
-
-    @Override
-    public void sync() {}
-
-    @Override
-    public void replaceAll(List<byte[]> contents) {
-        index.clear();
-        index.addAll(contents);
-    }
-
-    @Override
-    public Contents readAll() {
-        return new Contents(List.copyOf(index), false, false);
     }
 }

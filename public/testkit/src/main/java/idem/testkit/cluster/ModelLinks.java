@@ -7,6 +7,7 @@ import idem.cluster.transport.Counters;
 import idem.cluster.transport.Frame;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
+import idem.cluster.transport.Revocations;
 import idem.cluster.transport.Route;
 import idem.testkit.simulation.Timeline;
 import java.io.IOException;
@@ -61,6 +62,12 @@ final class ModelLinks implements Links {
     @Override
     public Loop loop() {
         return core;
+    }
+
+    /** The model has no certificates. */
+    @Override
+    public Revocations revocations() {
+        return new Revocations();
     }
 
     @Override

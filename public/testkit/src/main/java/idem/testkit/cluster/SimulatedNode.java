@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import idem.cluster.consensus.VoterDisk;
+import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.node.ClusterMember;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** One life of one process: a production node, and the models that it is handed. */
 final class SimulatedNode implements Machine {
@@ -50,7 +52,7 @@ final class SimulatedNode implements Machine {
         links = new ModelLinks(world, server, core, server.address);
         worker = new Worker(core, world.conditions.clockStepNs());
         transport = new Transport(links);
-        index = new ResultIndex(disk);
+        index = new ResultIndex(disk.index);
         var who = new NodeIdentity(
                 links.self().life(),
                 disk.folder,
@@ -86,6 +88,16 @@ final class SimulatedNode implements Machine {
                 disk,
                 task -> core.after(links.server.logDelayNs, () -> afterSync(task)),
                 transport);
+    }
+
+    @Override
+    public RecordLog changes() {
+        return disk.changes;
+    }
+
+    @Override
+    public long wallClockMs() {
+        return TimeUnit.NANOSECONDS.toMillis(core.nanoTime());
     }
 
     @Override

@@ -1,10 +1,15 @@
 package idem.cluster.index;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Records in the order written: a file on a real node, and a model of it in the simulator. It blocks on the disk. */
 public interface RecordLog {
+    static RecordLog in(Path file) {
+        return new RecordFile(file);
+    }
+
     /** Does not sync. */
     void append(byte[] content) throws IOException;
 

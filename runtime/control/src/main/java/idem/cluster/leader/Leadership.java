@@ -23,6 +23,7 @@ import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +54,7 @@ public final class Leadership implements BlobCatalogue {
     private final RunQueue queue;
     private final RunHandler runs;
     private final DeletionHandler deletions;
+    private final AccessHandler access;
     private final DrainAudit audit;
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
@@ -103,6 +105,7 @@ public final class Leadership implements BlobCatalogue {
         this.runs = new RunHandler(
                 term, clock, seats, indexes, queue, coordinators, replicationCheck, confirmations, ports);
         this.deletions = new DeletionHandler(term, indexes);
+        this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
@@ -139,7 +142,14 @@ public final class Leadership implements BlobCatalogue {
         reaper.tick(ledger.roster(), clock.millis());
     }
 
-    public CompletableFuture<Reply> answer(Request.ForLeader request) {
+    public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
+        return recovery.holdsBack(request)
+                ? CompletableFuture.completedFuture(recovery.excuse(request))
+                : access.answer(who, request);
+    }
+
+    /** The group may have halted since the request came. */
+    private CompletableFuture<Reply> dispatch(Request.ForLeader request) {
         if (recovery.holdsBack(request)) {
             return CompletableFuture.completedFuture(recovery.excuse(request));
         }
@@ -149,7 +159,7 @@ public final class Leadership implements BlobCatalogue {
             when !report.mark().isIn(term.ledger()) ->
                 registrar.meetOtherHistory(report.node(), report.mark(), Set.of());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
-            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> answer(submit)));
+            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> dispatch(submit)));
             case Request.GiveUp failed -> {
                 replicationCheck.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());
@@ -161,6 +171,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Hold hold -> deletions.hold(hold);
             case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs()));
             case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
+            case Request.Revoke revoke -> access.revoke(revoke.serial());
+            case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());
             case Request.Leave leave -> nodes.leave(leave.who());

@@ -120,6 +120,13 @@ final class RunHandler {
     private static Reply replyTo(Request.Submit submit, RunRecord run) {
         Origin asked = submit.origin();
         Origin known = run.origin();
+        // The hashes below are only a client's word, so nobody is handed another's run as its own.
+        if (!known.submitter().isEmpty()
+                && !known.submitter().equals(asked.submitter())
+                && !asked.checks().isTwin()) {
+            return new Reply.KeyTaken("the key " + asked.booking().key() + " belongs to run " + run.id() + ", which "
+                    + known.submitter() + " submitted; give this run a key of its own");
+        }
         if (asked.checks().confirm() && !known.checks().confirm()) {
             return new Reply.KeyTaken("the key " + asked.booking().key() + " belongs to run " + run.id()
                     + ", which was submitted without --confirm; give this run a key of its own");

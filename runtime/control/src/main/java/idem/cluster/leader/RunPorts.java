@@ -13,6 +13,9 @@ public interface RunPorts {
     /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
     Optional<Ports> forRun(long tag);
 
+    /** Gives the time for the log of changes. */
+    long wallClockMs();
+
     /** Fetches a plan and what it was made from, and has the check say why it must not run, if so. It completes on any thread. */
     CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals);
 }

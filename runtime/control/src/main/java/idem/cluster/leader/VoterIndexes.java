@@ -22,12 +22,15 @@ record VoterIndexes(VoterReconfigurer seats, Calls calls) {
 
     /** Does the same, but waits for no more than a majority. */
     CompletableFuture<Boolean> sync(RunListing run) {
-        return send(
-                new Request.SyncIndex(List.of(run), Tombstones.NONE),
-                seats.addresses().size() / 2 + 1);
+        return syncOnMajority(new Request.SyncIndex(List.of(run), Tombstones.NONE));
     }
 
-    private CompletableFuture<Boolean> send(Request.SyncIndex request, int enough) {
+    /** Does the same for whatever else a disk keeps apart from the control group. */
+    CompletableFuture<Boolean> syncOnMajority(Request request) {
+        return send(request, seats.addresses().size() / 2 + 1);
+    }
+
+    private CompletableFuture<Boolean> send(Request request, int enough) {
         var verdict = new CompletableFuture<Boolean>();
         var synced = new AtomicInteger();
         CompletableFuture<?>[] answers = seats.addresses().stream()

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param inputs an encoded {@link InputHashes}, which has no bound and so stays out of the log
  * @param build the only one that may run it, as {@link idem.cluster.transport.Build#describe} puts it
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
+ * @param submitter the name in the client's certificate, which the leader puts here; empty if a build without roles accepted it
  */
 public record Origin(
         @Tag(1) String name,
@@ -28,7 +29,8 @@ public record Origin(
         @Tag(5) String jdk,
         @Tag(6) String build,
         @Tag(7) long submittedAtMillis,
-        @Tag(20) RunOptions booking) {
+        @Tag(20) RunOptions booking,
+        @Tag(50) String submitter) {
     private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
 
     /** Of a run that a recovery knows only by its results. */
@@ -48,6 +50,18 @@ public record Origin(
             String build,
             long submittedAtMillis) {
         this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, RunOptions.NONE);
+    }
+
+    public Origin(
+            String name,
+            BlobRef jar,
+            String codeSha256,
+            BlobRef inputs,
+            String jdk,
+            String build,
+            long submittedAtMillis,
+            RunOptions booking) {
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, "");
     }
 
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
@@ -82,6 +96,18 @@ public record Origin(
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {
         return new Origin(
-                name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis, booking);
+                name,
+                change.apply(jar),
+                codeSha256,
+                change.apply(inputs),
+                jdk,
+                build,
+                submittedAtMillis,
+                booking,
+                submitter);
+    }
+
+    public Origin submittedBy(String who) {
+        return new Origin(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, who);
     }
 }

@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Principal;
 import idem.cluster.transport.RaftRelays;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
@@ -12,12 +13,17 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Sends and serves {@link Request}s over a transport. */
 public final class Calls {
-    private static final RecordCodec<Request> REQUESTS = RecordCodec.of(Request.class);
-    private static final RecordCodec<Reply> REPLIES = RecordCodec.of(Reply.class);
+    public static final RecordCodec<Request> REQUESTS = RecordCodec.of(Request.class);
+    public static final RecordCodec<Reply> REPLIES = RecordCodec.of(Reply.class);
+
+    /** Any request is served on any of these. */
+    public static final List<Service> SERVICES =
+            List.of(Service.RAFT, Service.BULK_RAFT, Service.MEMBERSHIP, Service.LOOKUPS, Service.CLIENT);
 
     private final Transport transport;
 
@@ -30,7 +36,9 @@ public final class Calls {
         // A seat must be made only once, so an offer of one is not left with a node that could hold it up for long.
         boolean betweenSeats = request instanceof Request.Raft
                 || request instanceof Request.Survey
-                || request instanceof Request.SurveyNode;
+                || request instanceof Request.SurveyNode
+                || request instanceof Request.KeepChanges
+                || request instanceof Request.SyncRevocation;
         Optional<Address> goBetween = betweenSeats ? goBetweens().to(to) : Optional.empty();
         return goBetween.isPresent()
                 ? sendDirectly(goBetween.get(), new Request.PassOn(to, request), timeout)
@@ -91,14 +99,18 @@ public final class Calls {
 
     /** Answers all requests with {@code handler}, which runs on a network thread and must not block. */
     public void serve(Function<Request, CompletableFuture<Reply>> handler) {
-        for (Service service :
-                List.of(Service.RAFT, Service.BULK_RAFT, Service.MEMBERSHIP, Service.LOOKUPS, Service.CLIENT)) {
+        serveCallers((_, request) -> handler.apply(request));
+    }
+
+    /** Does the same for a handler that needs to know who asks. */
+    public void serveCallers(BiFunction<Principal, Request, CompletableFuture<Reply>> handler) {
+        for (Service service : SERVICES) {
             transport.onRequest(service, (from, body) -> {
                 Request request = REQUESTS.decode(body);
                 if (request instanceof Request.WhoLeads) {
                     Optional.ofNullable(from.address()).ifPresent(goBetweens()::heardFrom);
                 }
-                return handler.apply(request).thenApply(REPLIES::encode);
+                return handler.apply(from.principal(), request).thenApply(REPLIES::encode);
             });
         }
     }

@@ -1,5 +1,7 @@
 package idem.cluster.protocol;
 
+import idem.cluster.access.Change;
+import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
@@ -51,6 +53,8 @@ public sealed interface Reply {
     record Inspected(ProcessMetrics vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
 
     record Log(LogPage page) implements Reply {}
+
+    record Changes(List<Change> records, ChangeIds held) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 

@@ -1,5 +1,7 @@
 package idem.cluster.protocol;
 
+import idem.cluster.access.Change;
+import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
@@ -9,6 +11,7 @@ import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Role;
 import idem.cluster.transport.RunSerial;
 import idem.engine.run.RunState;
 import idem.verifier.logs.LogMessage;
@@ -91,6 +94,15 @@ public sealed interface Request {
 
     /** Has a node sync to its index what the ledger has just committed. */
     record SyncIndex(List<RunListing> runs, Tombstones tombstones) implements Request {}
+
+    /** Has a node add to its log of changes. */
+    record KeepChanges(List<Change> records) implements Request {}
+
+    /** Asks a node for a page of its log of changes. */
+    record ReadChanges(ChangeIds known) implements Request {}
+
+    /** Has a node refuse a certificate from now on, and sync that. */
+    record SyncRevocation(String serial) implements Request {}
 
     /** A request about a node's process or its files, which no protocol of the cluster depends on. */
     sealed interface ForMachine extends Request {}
@@ -186,6 +198,11 @@ public sealed interface Request {
 
     /** Adds the deletions that a recovery found. */
     record AddTombstones(Tombstones tombstones) implements ForLeader {}
+
+    record Revoke(String serial) implements ForLeader {}
+
+    /** Only has the leader log that a certificate has been issued. */
+    record NoteIssued(String serial, String name, Role role) implements ForLeader {}
 
     record Status() implements ForLeader {}
 

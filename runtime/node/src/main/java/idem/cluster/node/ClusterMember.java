@@ -1,5 +1,8 @@
 package idem.cluster.node;
 
+import idem.cluster.access.ChangeLog;
+import idem.cluster.access.ChangeReplicator;
+import idem.cluster.access.RoleAuthorizer;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
@@ -24,6 +27,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
+import idem.cluster.transport.Principal;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
@@ -57,6 +61,8 @@ public final class ClusterMember implements AutoCloseable {
     private final ControlLoop control;
     private final Membership membership;
     private final IndexFollower indexFollower;
+    private final ChangeLog changes;
+    private final ChangeReplicator changeReplicator;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile int disk = -1;
     private volatile @Nullable BlobStore store;
@@ -82,11 +88,14 @@ public final class ClusterMember implements AutoCloseable {
                 machine::comingPauseMs,
                 events);
         indexFollower = new IndexFollower(machine.index(), calls, loop, machine::deleted);
+        changes = new ChangeLog(machine.changes());
+        changeReplicator = new ChangeReplicator(changes, who.address(), calls, loop);
     }
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
     public void start() {
-        calls.serve(this::answer);
+        transport.authorizeWith(new RoleAuthorizer());
+        calls.serveCallers(this::answer);
         transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
@@ -158,6 +167,7 @@ public final class ClusterMember implements AutoCloseable {
     public void close() {
         loop.close();
         indexFollower.close();
+        changes.close();
         control.close();
         stopHosting();
         if (store != null) {
@@ -166,13 +176,13 @@ public final class ClusterMember implements AutoCloseable {
         storing.close();
     }
 
-    private CompletableFuture<Reply> answer(Request request) {
+    private CompletableFuture<Reply> answer(Principal caller, Request request) {
         if (request instanceof Request.WhoLeads(Address seated, LogPosition committed) && seated != null) {
             seats().heardOf(seated, committed);
         }
         Leadership leadership = control.leadership();
         return switch (request) {
-            case Request.ForLeader asked when leadership != null -> control.answer(leadership, asked);
+            case Request.ForLeader asked when leadership != null -> control.answer(leadership, caller, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _ ->
@@ -186,6 +196,19 @@ public final class ClusterMember implements AutoCloseable {
                 loop.offload(() -> {
                     machine.index().keep(runs);
                     machine.index().keepTombstones(deleted);
+                    return new Reply.Done();
+                });
+            case Request.KeepChanges more ->
+                loop.offload(() -> {
+                    changes.keep(more.records());
+                    return new Reply.Done();
+                });
+            case Request.ReadChanges read ->
+                loop.offload(() -> new Reply.Changes(changes.beyond(read.known()), changes.ids()));
+            case Request.SyncRevocation(String serial) ->
+                loop.offload(() -> {
+                    transport.revocations().add(List.of(serial));
+                    transport.revocations().save();
                     return new Reply.Done();
                 });
             case Request.Raft call -> seats().deliver(call);
@@ -283,6 +306,9 @@ public final class ClusterMember implements AutoCloseable {
                     joined.node(),
                     directory.isDraining(disk),
                     directory.live().size());
+            if (!who.worker()) {
+                changeReplicator.viewed(view, directory.live().size());
+            }
         }
 
         @Override
@@ -330,6 +356,11 @@ public final class ClusterMember implements AutoCloseable {
         public void refused(Address peer) {
             seats().died(peer);
             Optional.ofNullable(control.leadership()).ifPresent(leadership -> leadership.refused(peer));
+        }
+
+        @Override
+        public long wallClockMs() {
+            return machine.wallClockMs();
         }
 
         @Override

@@ -18,6 +18,7 @@ import idem.cluster.time.Tasks;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Principal;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.Objects;
@@ -89,11 +90,11 @@ final class ControlLoop implements AutoCloseable {
     }
 
     /** A request that a leadership can't see through is sent on its way, like one that reaches a follower. */
-    CompletableFuture<Reply> answer(Leadership by, Request.ForLeader request) {
+    CompletableFuture<Reply> answer(Leadership by, Principal who, Request.ForLeader request) {
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(
                         _ -> by.equals(leadership)
-                                ? by.answer(request)
+                                ? by.answer(who, request)
                                 : CompletableFuture.completedFuture(new Reply.Redirect(null)),
                         loop)
                 .exceptionally(_ -> new Reply.Redirect(null));

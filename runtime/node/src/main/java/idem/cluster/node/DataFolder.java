@@ -4,6 +4,7 @@ import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.VoterFolders;
+import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.input.ChunkCache;
 import idem.cluster.store.BlobFolder;
@@ -41,6 +42,8 @@ import org.slf4j.LoggerFactory;
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
+ * changes    see {@link idem.cluster.access.ChangeLog}
+ * revoked    see {@link idem.cluster.transport.Revocations}
  * control/   a folder for each seat, and the reserve
  * fenced-N/  the seats of an earlier era or identity, which never open again
  * blobs/
@@ -156,6 +159,10 @@ final class DataFolder implements AutoCloseable {
     SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
         return new SpillFolder(
                 root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, PageCache::hasRoom, writer, nanoClock);
+    }
+
+    RecordLog changes() {
+        return RecordLog.in(root.resolve("changes"));
     }
 
     ResultIndex openIndex() throws IOException {

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.VoterDisk;
+import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -36,6 +37,12 @@ public interface Machine {
     VoterDisk seats();
 
     ResultIndex index();
+
+    /** Returns the file of the disk's {@link idem.cluster.access.ChangeLog}. */
+    RecordLog changes();
+
+    /** Reads a clock that may be set back and forth, so its times are only ever shown. */
+    long wallClockMs();
 
     /** Returns the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
     long history();

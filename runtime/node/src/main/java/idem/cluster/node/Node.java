@@ -5,6 +5,7 @@ import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.consensus.ratis.VoterFolders;
+import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.input.NodeInput;
 import idem.cluster.ledger.NodeIdentity;
@@ -134,6 +135,7 @@ public final class Node implements AutoCloseable {
                     threads,
                     settings.allowFaults(),
                     () -> data.identity().history() != 0);
+            transport.revocations().useDataFolder(settings.data());
             return new Node(settings, data, transport);
         } catch (IOException | RuntimeException e) {
             if (transport != null) {
@@ -373,6 +375,16 @@ public final class Node implements AutoCloseable {
         @Override
         public VoterDisk seats() {
             return seats;
+        }
+
+        @Override
+        public RecordLog changes() {
+            return data.changes();
+        }
+
+        @Override
+        public long wallClockMs() {
+            return System.currentTimeMillis();
         }
 
         @Override

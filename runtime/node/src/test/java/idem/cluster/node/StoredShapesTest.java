@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
  */
 class StoredShapesTest {
     /** The packages whose codecs write to a data folder. */
-    private static final List<String> STORING = List.of("consensus", "index", "ledger", "logs", "node");
+    private static final List<String> STORING = List.of("access", "consensus", "index", "ledger", "logs", "node");
 
     private static final Path LIST = Path.of("src/test/resources/idem/cluster/node/stored-shapes.txt");
     private static final String RETIRED = " retired";

@@ -12,6 +12,11 @@ public sealed interface BlobRequest {
     /** Blobs move in pieces of at most this size, so that no frame holds up a connection or needs much memory. */
     int PIECE_BYTES = 1 << 20;
 
+    /** Reads the body of a request's frame, whichever disk it is meant for. */
+    static BlobRequest decode(byte[] body) {
+        return Disks.REQUESTS.decode(body).request();
+    }
+
     /** Names the disk that is meant, since another may have taken its address. */
     record Addressed(int disk, BlobRequest request) {}
 

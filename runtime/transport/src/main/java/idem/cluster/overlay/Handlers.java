@@ -1,6 +1,7 @@
 package idem.cluster.overlay;
 
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Authorizer;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Frame;
@@ -31,6 +32,11 @@ public final class Handlers {
     private final Map<Service, BiConsumer<Label, String>> oversized = new ConcurrentHashMap<>();
     private final List<LinkListener> listeners = new CopyOnWriteArrayList<>();
     private final DistinctLog log = new DistinctLog();
+    private volatile Authorizer authorizer = Authorizer.REFUSING;
+
+    public void authorizeWith(Authorizer only) {
+        authorizer = only;
+    }
 
     public void onMessage(Service service, TimedMessageHandler handler) {
         messages.put(service, handler);
@@ -81,7 +87,9 @@ public final class Handlers {
         }
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
         var _ = CompletableFuture.completedFuture(body)
-                .thenCompose(_ -> handler.answer(from, body))
+                .thenCompose(_ -> from.principal().isNode()
+                        ? handler.answer(from, body)
+                        : authorizer.answer(from, service, body, handler))
                 .whenComplete((reply, error) -> {
                     if (error == null) {
                         answer.complete(reply);

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node or a client must know to take part in a cluster. It is kept in a folder that is copied to each machine.
+ * What a node or a client must know to take part in a cluster. It is kept in a folder, of which the {@link Authority} writes one for each.
  *
  * @param id drawn at random when the cluster is made; it is secret, since on loopback it is all that a caller must know
  * @param founders the nodes that the cluster began with, and through which others find it
@@ -77,7 +77,7 @@ public record ClusterConfig(
         config = new ClusterConfig(
                 config.id,
                 founders,
-                secured ? Credentials.create(folder) : null,
+                secured ? Authority.create(folder) : null,
                 directUpTo,
                 ClusterGeneration.FIRST,
                 folder);
@@ -133,6 +133,11 @@ public record ClusterConfig(
         return Optional.ofNullable(values.getProperty(key)).map(String::strip);
     }
 
+    /** Writes the settings of one folder to another, without the credentials. */
+    static void copy(Path from, Path to) throws IOException {
+        Secrets.write(to.resolve(FILE), Files.readString(from.resolve(FILE)));
+    }
+
     public static boolean existsIn(Path folder) {
         return Files.exists(folder.resolve(FILE));
     }
@@ -184,6 +189,19 @@ public record ClusterConfig(
     public boolean isLarge(int nodes, int leastCores) {
         long mostDirect = leastCores >= MANY_CORES ? DIRECT_FACTOR_OF_MANY_CORES * directUpTo : directUpTo;
         return Math.max(nodes, founders.size()) > mostDirect;
+    }
+
+    /** Returns who this folder's holder is to the cluster. */
+    public Principal principal() throws IOException {
+        return credentials == null ? Principal.OWNER : credentials.read().principal();
+    }
+
+    public Credentials requireCredentials() throws BadSetupException {
+        if (credentials == null) {
+            throw new BadSetupException("this cluster is confined to loopback, and has no certificates or roles;"
+                    + " make one that has with `idem cluster init --tls`");
+        }
+        return credentials;
     }
 
     /** Refuses an address that this cluster could reach, or be reached on, only in the clear. */

@@ -45,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private @Nullable Channel channel;
     private @Nullable AtomicLong tally;
+    private int revocationsSent;
 
     /** Takes a null route for an accepted connection, which learns its route from the greeting. */
     Connection(TcpLinks links, EventLoop loop, @Nullable Route route, SendQueue queue) {
@@ -147,6 +148,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
     }
 
+    /** Breaks the connection if the other end's certificate no longer holds, and otherwise sends any new revocations. Any thread may call it. */
+    void review() {
+        onLoop(() -> {
+            Peer other = peer;
+            if (other != null) {
+                String objection = links.authenticator().objectionTo(other.principal(), false);
+                if (objection == null) {
+                    sendRevocations();
+                } else {
+                    fail(new TurnedAwayException(objection));
+                }
+            }
+        });
+    }
+
     /** Breaks the connection, from any thread. */
     void reset(String why) {
         onLoop(() -> fail(new IOException(why)));
@@ -221,8 +237,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         boolean badTls = peer == null && cause.getCause() instanceof SSLException;
         if (badTls) {
-            fail(new TurnedAwayException(
-                    "the TLS handshake failed; check that both ends have the same cluster's folder"));
+            fail(
+                    new TurnedAwayException(
+                            "the TLS handshake failed; check that both ends have the same cluster's folder, and certificates that have not expired"));
         } else {
             fail(cause instanceof IOException known ? known : new IOException(cause.toString(), cause));
         }
@@ -293,6 +310,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, objection));
             throw new TurnedAwayException("it differs in cluster, JDK or build");
         }
+        Peer proven = authenticate(context, theirs.peer());
         if (ours.isAcrossRecoveryFrom(theirs)) {
             // Either end may be the one that is behind, so both must hear the other's era.
             if (!dialled) {
@@ -303,7 +321,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
             throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");
         }
-        peer = theirs.peer();
+        peer = proven;
         tally = links.tallyOf(theirs.peer());
         if (!dialled) {
             Address address = theirs.peer().address();
@@ -311,7 +329,27 @@ final class Connection extends ChannelInboundHandlerAdapter {
             writeNow(context, answer);
             links.accepted(this, theirs.peer());
         }
+        sendRevocations();
         drain();
+    }
+
+    private Peer authenticate(ChannelHandlerContext context, Peer claimed) throws IOException {
+        try {
+            Principal holder = links.authenticator().identify(context.channel(), dialled || claimed.address() != null);
+            return new Peer(claimed.address(), claimed.life(), holder);
+        } catch (TurnedAwayException e) {
+            writeNow(context, Frame.ofHandshake(Frame.Kind.TURNED_AWAY, String.valueOf(e.getMessage())));
+            throw e;
+        }
+    }
+
+    private void sendRevocations() {
+        int known = links.revocations().count();
+        if (known > revocationsSent
+                && links.self().address() != null
+                && send(links.revocations().toFrame())) {
+            revocationsSent = known;
+        }
     }
 
     private void receive(Peer from, Frame frame) throws ProtocolException {
@@ -323,6 +361,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         if (frame.envelope() != null && (from.address() == null || links.self().address() == null)) {
             throw new ProtocolException("a routed frame came to or from a client");
+        }
+        if (from.address() == null
+                && frame.kind() != Frame.Kind.REQUEST
+                && !from.principal().isNode()) {
+            throw new ProtocolException(from.principal().name() + " sent a frame that only a node may send");
         }
         idleTimeout.frameCame();
         links.receiver().receive(from, frame, calls, this::send);

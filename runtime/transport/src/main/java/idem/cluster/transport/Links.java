@@ -35,6 +35,8 @@ public interface Links extends AutoCloseable {
 
     Counters counters();
 
+    Revocations revocations();
+
     /** Names the receiver, once, before there is any connection. */
     void deliverTo(Receiver receiver);
 

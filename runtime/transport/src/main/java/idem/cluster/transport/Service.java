@@ -20,7 +20,9 @@ public enum Service {
 
     BLOBS(Lane.BULK),
     /** Between the nodes that read the same chunks of input. */
-    INPUT(Lane.BULK);
+    INPUT(Lane.BULK),
+    /** A node tells the other end of a connection its {@link Revocations}. */
+    REVOCATIONS(Lane.CONTROL);
 
     private final Lane lane;
 

@@ -22,8 +22,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.BindException;
@@ -36,9 +34,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** The event loops, the options of every socket, and TLS. */
+/** The event loops, and the options of every socket. */
 final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 2_500;
     /**
@@ -51,14 +48,12 @@ final class Sockets implements AutoCloseable {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
     private final boolean epoll = Epoll.isAvailable();
-    private final @Nullable SslContext accepting;
-    private final @Nullable SslContext dialling;
+    private final Authenticator authenticator;
     private final EventLoopGroup loops;
     private final ExecutorService lookUps = Executors.newCachedThreadPool(new DefaultThreadFactory("idem-dns", true));
 
-    Sockets(@Nullable Credentials credentials, int threads) throws IOException {
-        accepting = credentials == null ? null : credentials.forAccepting();
-        dialling = credentials == null ? null : credentials.forDialling();
+    Sockets(Authenticator authenticator, int threads) {
+        this.authenticator = authenticator;
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory("idem-net", true),
@@ -81,7 +76,7 @@ final class Sockets implements AutoCloseable {
                 .group(loops)
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(accepting, connections))
+                .childHandler(initializer(false, connections))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -97,7 +92,7 @@ final class Sockets implements AutoCloseable {
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
                 .disableResolver()
-                .handler(initializer(dialling, _ -> connection));
+                .handler(initializer(true, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
         Executor resolver = address.isLoopback() ? Runnable::run : lookUps;
         try {
@@ -166,7 +161,7 @@ final class Sockets implements AutoCloseable {
         return resolved;
     }
 
-    private ChannelHandler initializer(@Nullable SslContext tls, Function<EventLoop, Connection> connections) {
+    private ChannelHandler initializer(boolean dialled, Function<EventLoop, Connection> connections) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -177,11 +172,7 @@ final class Sockets implements AutoCloseable {
                 if (epoll) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
                 }
-                if (tls != null) {
-                    SslHandler handler = tls.newHandler(channel.alloc());
-                    handler.setHandshakeTimeout(Connection.HANDSHAKE_TIMEOUT_S, TimeUnit.SECONDS);
-                    channel.pipeline().addLast(handler);
-                }
+                authenticator.secure(channel, dialled);
                 channel.pipeline().addLast(connections.apply(channel.eventLoop()));
             }
         };

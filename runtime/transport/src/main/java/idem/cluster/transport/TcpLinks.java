@@ -30,6 +30,8 @@ final class TcpLinks implements Links {
 
     private final ClusterConfig config;
     private final Peer self;
+    private final Authenticator authenticator;
+    private final CertificateMonitor certificates;
     private final Sockets sockets;
     private final Loop loop;
     private final Counters counters = new Counters();
@@ -55,9 +57,12 @@ final class TcpLinks implements Links {
         this.heapBytes = heapBytes;
         this.config = config;
 
-        sockets = new Sockets(config.credentials(), threads);
+        authenticator = new Authenticator(config, address != null);
+        sockets = new Sockets(authenticator, threads);
         loop = sockets.sharedLoop();
         self = new Peer(address, loop.random().nextLong());
+        certificates = new CertificateMonitor(authenticator, open, loop);
+        certificates.start();
     }
 
     /** Opens a node's port. */
@@ -135,6 +140,15 @@ final class TcpLinks implements Links {
         if (now) {
             open.forEach(connection -> connection.reset(ISOLATED));
         }
+    }
+
+    @Override
+    public Revocations revocations() {
+        return authenticator.revocations();
+    }
+
+    Authenticator authenticator() {
+        return authenticator;
     }
 
     Receiver receiver() {
@@ -251,6 +265,7 @@ final class TcpLinks implements Links {
         closed = true;
         open.forEach(connection -> connection.reset("this end is shutting down"));
         sockets.close();
+        certificates.close();
     }
 
     /** Every node calls the leader to join, and the leader must not be left with all of them for peers. */

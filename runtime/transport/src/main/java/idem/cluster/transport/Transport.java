@@ -51,6 +51,8 @@ public final class Transport implements AutoCloseable {
         roundTrips = new RoundTrips(self.address(), loop::nanoTime);
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
+        handlers.onMessage(
+                Service.REVOCATIONS, (_, _, body, _) -> links.revocations().add(Revocations.decode(body)));
         links.deliverTo(new Arrivals());
     }
 
@@ -169,6 +171,15 @@ public final class Transport implements AutoCloseable {
 
     public void onRequest(Service service, RequestHandler handler) {
         handlers.onRequest(service, handler);
+    }
+
+    /** Until this is called, only holders of a node's certificate are served. No other can send anything but requests. */
+    public void authorizeWith(Authorizer authorizer) {
+        handlers.authorizeWith(authorizer);
+    }
+
+    public Revocations revocations() {
+        return links.revocations();
     }
 
     public void addListener(LinkListener listener) {

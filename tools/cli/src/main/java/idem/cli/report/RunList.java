@@ -8,7 +8,7 @@ import java.util.List;
 /** Some of a cluster's runs, a line each. */
 public record RunList(List<RunStatus> runs) {
     public String text() {
-        Table table = new Table(">run", "name", "phase", ">priority", ">results", "submitted", "key", "error");
+        Table table = new Table(">run", "name", "phase", ">priority", ">results", "submitted", "by", "key", "error");
         for (RunStatus run : runs) {
             table.add(
                     Long.toString(run.id()),
@@ -21,6 +21,7 @@ public record RunList(List<RunStatus> runs) {
                     Instant.ofEpochMilli(run.origin().submittedAtMillis())
                             .truncatedTo(ChronoUnit.SECONDS)
                             .toString(),
+                    run.origin().submitter(),
                     run.origin().booking().key(),
                     run.error());
         }

@@ -135,6 +135,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("name", run.origin().title())
                 .put("program", run.origin().name())
                 .put("key", run.origin().booking().key())
+                .put("submitter", run.origin().submitter())
                 .put("priority", run.origin().booking().priority())
                 .put("phase", word(run.verdict()))
                 .put("place_in_queue", run.isQueued() ? run.placeInQueue() : null)

@@ -1,0 +1,33 @@
+package idem.cluster.access;
+
+import idem.cluster.ledger.NumberRanges;
+import java.util.Collection;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Says which records of the {@link ChangeLog} somebody has. It takes about one range for each leader that has logged any. */
+public record ChangeIds(SortedMap<Long, NumberRanges> numbersByDraw) {
+    public static final ChangeIds NONE = new ChangeIds(new TreeMap<>());
+
+    public ChangeIds plus(Collection<Change> records) {
+        SortedMap<Long, NumberRanges> all = new TreeMap<>(numbersByDraw);
+        records.stream()
+                .collect(Collectors.groupingBy(Change::draw, Collectors.mapping(Change::number, Collectors.toList())))
+                .forEach((draw, numbers) -> all.merge(draw, NumberRanges.of(numbers), NumberRanges::plus));
+        return new ChangeIds(all);
+    }
+
+    public boolean include(ChangeIds others) {
+        return others.numbersByDraw.entrySet().stream()
+                .allMatch(theirs -> of(theirs.getKey()).plus(theirs.getValue()).equals(of(theirs.getKey())));
+    }
+
+    boolean contains(long draw, long number) {
+        return of(draw).contains(number);
+    }
+
+    private NumberRanges of(long draw) {
+        return numbersByDraw.getOrDefault(draw, NumberRanges.EMPTY);
+    }
+}

@@ -1,0 +1,90 @@
+package idem.cluster.access;
+
+import idem.cluster.index.RecordLog;
+import idem.cluster.transport.DistinctLog;
+import idem.engine.wire.RecordCodec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One disk's copy of the log of changes. It is a set that only grows, so copies merge whatever has become of the control group.
+ * Only the records' ids stay in memory. It is thread-safe, and blocks on the disk.
+ */
+public final class ChangeLog implements AutoCloseable {
+    static final int PAGE_RECORDS = 5_000;
+
+    private static final RecordCodec<Change> CODEC = RecordCodec.of(Change.class);
+
+    private final RecordLog file;
+    private final DistinctLog log = new DistinctLog();
+    private final List<Change> unwritten = new ArrayList<>();
+    private @Nullable ChangeIds held;
+    private boolean closed;
+
+    public ChangeLog(RecordLog file) {
+        this.file = file;
+    }
+
+    public synchronized ChangeIds ids() {
+        if (held == null) {
+            held = ChangeIds.NONE.plus(read());
+        }
+        return held;
+    }
+
+    /**
+     * Adds the records that are new, and syncs them. What the disk refuses waits in memory for the next call, since a full disk
+     * must not stop anyone from cancelling or deleting a run.
+     */
+    public synchronized void keep(List<Change> records) {
+        List<Change> news = records.stream()
+                .filter(one -> !ids().contains(one.draw(), one.number()))
+                .toList();
+        held = ids().plus(news);
+        unwritten.addAll(news);
+        if (closed || unwritten.isEmpty()) {
+            return;
+        }
+        try {
+            for (Change one : unwritten) {
+                file.append(CODEC.encode(one));
+            }
+            file.sync();
+            unwritten.clear();
+        } catch (IOException e) {
+            log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
+        }
+    }
+
+    /** Returns a page of the records that another copy lacks. Any that prove damaged no longer count as held, and so come again. */
+    public synchronized List<Change> beyond(ChangeIds known) {
+        if (known.include(ids())) {
+            return List.of();
+        }
+        List<Change> all = read();
+        held = ChangeIds.NONE.plus(all);
+        return all.stream()
+                .filter(one -> !known.contains(one.draw(), one.number()))
+                .limit(PAGE_RECORDS)
+                .toList();
+    }
+
+    /** Lets a write that has begun end, so that the folder may be opened again or deleted. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+    }
+
+    private List<Change> read() {
+        try {
+            return Stream.concat(file.readAll().records().stream().map(CODEC::decode), unwritten.stream())
+                    .toList();
+        } catch (IOException e) {
+            log.report("the log of changes can't be read: " + e);
+            return List.copyOf(unwritten);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package idem.cluster.access;
+
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.BlobRequest;
+import idem.cluster.store.RetentionClass;
+import idem.cluster.transport.Principal;
+import idem.cluster.transport.Role;
+import idem.cluster.transport.Service;
+import idem.engine.run.RunState;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Decides who may send what. The switches have no default, so a new kind of message does not compile until it has a role. When in
+ * doubt, give it {@link Role#NODE}. See journal/roles.md.
+ */
+public final class Permissions {
+    private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+    /** More than any restore from a backup forgets, and too few to use the numbers up. */
+    private static final long MOST_NUMBERS_SKIPPED = 1_000_000;
+
+    private Permissions() {}
+
+    /** Returns the least role that may use a service at all. Its requests may need more. */
+    static Role neededFor(Service service) {
+        return switch (service) {
+            case PING, MEMBERSHIP, CLIENT, LOOKUPS, BLOBS -> Role.READER;
+            case RAFT, BULK_RAFT, HEALTH, FAULTS, GOSSIP, SPEED, COORDINATOR, HOST, INPUT, REVOCATIONS -> Role.NODE;
+        };
+    }
+
+    static Role neededFor(Request request) {
+        return switch (request) {
+            case Request.WhoLeads asked -> asked.seated() == null ? Role.READER : Role.NODE;
+            case Request.WhyNoLeader _,
+                    Request.Status _,
+                    Request.Watch _,
+                    Request.Trace _,
+                    Request.Locate _,
+                    Request.Unreachable _,
+                    Request.Counters _,
+                    Request.Inspect _,
+                    Request.ReadLog _ -> Role.READER;
+            case Request.Submit submit -> isNew(submit) ? Role.SUBMITTER : Role.NODE;
+            case Request.BeginCheck _, Request.GiveUp _, Request.SkipRuns _, Request.Cancel _, Request.Delete _ ->
+                Role.SUBMITTER;
+            case Request.Hold _,
+                    Request.Retain _,
+                    Request.Drain _,
+                    Request.Drained _,
+                    Request.Remove _,
+                    Request.Revoke _,
+                    Request.ReadChanges _ -> Role.OPERATOR;
+            // A node would send what these carry in its own name.
+            case Request.PassOn _, Request.JoinThrough _, Request.SurveyNode _ -> Role.NODE;
+            // A recovery writes results and unchecked programs into the ledger, and deletes runs in spite of holds.
+            case Request.Allowance _,
+                    Request.Inventory _,
+                    Request.ReadBack _,
+                    Request.EnterEra _,
+                    Request.FoundGroup _,
+                    Request.Unanswered _,
+                    Request.AddTombstones _,
+                    Request.Restore _,
+                    Request.Listing _,
+                    Request.Dispute _,
+                    Request.EndRecovery _ -> Role.NODE;
+            case Request.Raft _,
+                    Request.Survey _,
+                    Request.TakeSeat _,
+                    Request.Announce _,
+                    Request.Identify _,
+                    Request.Join _,
+                    Request.Seated _,
+                    Request.Leave _,
+                    Request.SyncIndex _,
+                    Request.UpdateIndex _,
+                    Request.KeepLog _,
+                    Request.Weigh _,
+                    Request.KeepChanges _,
+                    Request.SyncRevocation _,
+                    Request.NoteIssued _ -> Role.NODE;
+        };
+    }
+
+    static Role neededFor(BlobRequest request) {
+        return switch (request) {
+            case BlobRequest.Read _, BlobRequest.Verify _ -> Role.READER;
+            // A disk does not check a checkpoint against its hash, and a label makes a blob a result.
+            case BlobRequest.Write write ->
+                write.shelf() instanceof RetentionClass.Durable && write.label() == null ? Role.SUBMITTER : Role.NODE;
+            case BlobRequest.Hold _ -> Role.SUBMITTER;
+            case BlobRequest.Relay _,
+                    BlobRequest.Replicate _,
+                    BlobRequest.ReplicateLayer _,
+                    BlobRequest.Confirm _,
+                    BlobRequest.Survey _,
+                    BlobRequest.Collect _,
+                    BlobRequest.Trim _ -> Role.NODE;
+        };
+    }
+
+    /** Says why a role is not enough, if it is not. */
+    public static Optional<String> objectionTo(Principal who, Role needed) {
+        return who.role().includes(needed)
+                ? Optional.empty()
+                : Optional.of(who.name() + " has the role " + who.role().word() + ", and this needs the role "
+                        + needed.word() + "; use a cluster folder that has it");
+    }
+
+    /** Says why a submitter may not make a request that its role allows, if so. A run that it names must exist already. */
+    public static Optional<String> objectionTo(Principal submitter, Request.ForLeader request, Ledger ledger) {
+        return switch (request) {
+            case Request.Cancel(long run) ->
+                unlessOwn(
+                        submitter, ledger.run(run), Reply.Refused.noSuchRun(run).why());
+            case Request.Delete(String identity)
+            when !ledger.deletions().recent().contains(identity) -> unlessOwn(submitter, identity, ledger);
+            // A twin that is cancelled, or differs, fails its run.
+            case Request.Submit twin
+            when twin.origin().checks().isTwin() ->
+                unlessOwn(submitter, twin.origin().checks().twinOf(), ledger);
+            case Request.SkipRuns(long lastRun)
+            when lastRun > ledger.lastRun() + MOST_NUMBERS_SKIPPED ->
+                Optional.of("only an operator may skip the runs' numbers up to " + lastRun);
+            default -> Optional.empty();
+        };
+    }
+
+    private static Optional<String> unlessOwn(Principal submitter, String identity, Ledger ledger) {
+        return unlessOwn(
+                submitter,
+                ledger.runWithIdentity(identity),
+                "there is no run " + identity + "; it may have been deleted");
+    }
+
+    private static Optional<String> unlessOwn(Principal submitter, Optional<RunRecord> found, String ifAbsent) {
+        return found.isEmpty()
+                ? Optional.of(ifAbsent)
+                : found.filter(run -> !run.origin().submitter().equals(submitter.name()))
+                        .map(run -> "run " + run.id() + " was not submitted by " + submitter.name()
+                                + "; ask its submitter, or an operator");
+    }
+
+    /** Any other state could name results that no program made, or checkpoints that no node wrote. */
+    private static boolean isNew(Request.Submit submit) {
+        RunState state = submit.state();
+        return UUID.matcher(submit.identity()).matches()
+                && state.equals(RunState.submitted(
+                                state.plan(),
+                                state.packs(),
+                                state.course().shards().size())
+                        .along(state.line())
+                        .withInput(state.input()));
+    }
+}

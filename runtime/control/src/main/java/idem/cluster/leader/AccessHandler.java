@@ -1,0 +1,130 @@
+package idem.cluster.leader;
+
+import idem.cluster.access.Change;
+import idem.cluster.access.Permissions;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.Principal;
+import idem.cluster.transport.Role;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Comes before the leader's other handlers. It keeps a submitter to its own runs, and has a majority of the voters log each change
+ * before that is made. Only the control thread may call it.
+ */
+final class AccessHandler {
+    private static final int MOST_UNDECIDED = 4_096;
+
+    private record Asked(Principal who, String action) {}
+
+    private record Attempt(Change change, boolean isLogged) {}
+
+    private final Term term;
+    private final VoterIndexes voters;
+    private final LongSupplier wallClockMs;
+    private final Function<Request.ForLeader, CompletableFuture<Reply>> handlers;
+
+    /** The changes that a client was told to ask for again, as it may many times a second. */
+    private final SequencedMap<Asked, Attempt> undecided = new LinkedHashMap<>();
+
+    private long changes;
+
+    AccessHandler(
+            Term term,
+            VoterIndexes voters,
+            LongSupplier wallClockMs,
+            Function<Request.ForLeader, CompletableFuture<Reply>> handlers) {
+        this.term = term;
+        this.voters = voters;
+        this.wallClockMs = wallClockMs;
+        this.handlers = handlers;
+    }
+
+    CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
+        return Change.actionOf(request)
+                .map(action -> logAndMake(new Asked(who, action), request))
+                .orElseGet(() -> handlers.apply(request));
+    }
+
+    /** The voters tell the other nodes. */
+    CompletableFuture<Reply> revoke(String serial) {
+        if (!Principal.SERIAL.matcher(serial).matches()) {
+            return now(new Reply.Refused("a serial is 16 hex digits; `idem cluster certificates` lists them"));
+        }
+        return voters.syncOnMajority(new Request.SyncRevocation(serial))
+                .thenApply(synced -> synced
+                        ? new Reply.Done()
+                        : new Reply.NotYet("too few of the voters' disks have noted the revocation"));
+    }
+
+    private CompletableFuture<Reply> logAndMake(Asked asked, Request.ForLeader request) {
+        Attempt earlier = undecided.remove(asked);
+        Change change = earlier != null
+                ? earlier.change()
+                : Change.asked(term.draw(), changes++, wallClockMs.getAsLong(), asked.who(), asked.action());
+        CompletableFuture<Boolean> logged =
+                earlier != null && earlier.isLogged() ? CompletableFuture.completedFuture(true) : log(change);
+        return logged.thenComposeAsync(
+                        isLogged -> isLogged
+                                ? make(asked.who(), request)
+                                : term.read()
+                                        .thenApply(
+                                                _ -> new Reply.NotYet("too few of the voters have logged the request")),
+                        term.loop())
+                .thenApplyAsync(
+                        reply -> {
+                            conclude(asked, new Attempt(change, logged.resultNow()), reply);
+                            return reply;
+                        },
+                        term.loop());
+    }
+
+    private CompletableFuture<Reply> make(Principal who, Request.ForLeader asked) {
+        Request.ForLeader request = asked instanceof Request.Submit submit
+                ? new Request.Submit(submit.identity(), submit.origin().submittedBy(who.name()), submit.state())
+                : asked;
+        if (who.role().includes(Role.OPERATOR)) {
+            return handlers.apply(request);
+        }
+        return term.read()
+                .thenCompose(ledger -> Permissions.objectionTo(who, request, ledger)
+                        .map(why -> now(new Reply.Refused(why)))
+                        .orElseGet(() -> handlers.apply(request)));
+    }
+
+    private void conclude(Asked asked, Attempt attempt, Reply reply) {
+        Optional<String> outcome = outcomeOf(reply);
+        if (outcome.isPresent()) {
+            var _ = log(attempt.change().ended(wallClockMs.getAsLong(), outcome.get()));
+        } else {
+            undecided.put(asked, attempt);
+            if (undecided.size() > MOST_UNDECIDED) {
+                undecided.pollFirstEntry();
+            }
+        }
+    }
+
+    private static Optional<String> outcomeOf(Reply reply) {
+        return switch (reply) {
+            case Reply.Done _ -> Optional.of("done");
+            case Reply.Submitted(long run) -> Optional.of("done: run " + run);
+            case Reply.Refused(String why) -> Optional.of("refused: " + why);
+            case Reply.KeyTaken(String why) -> Optional.of("refused: " + why);
+            default -> Optional.empty();
+        };
+    }
+
+    private CompletableFuture<Boolean> log(Change change) {
+        return voters.syncOnMajority(new Request.KeepChanges(List.of(change)));
+    }
+
+    private static CompletableFuture<Reply> now(Reply reply) {
+        return CompletableFuture.completedFuture(reply);
+    }
+}
