@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code idem cluster}, which only groups its subcommands. */
 @Command(
         name = "cluster",
-        description = "Make, start, stop, grow, shrink or recover a cluster that stays.",
+        description = "Make, start, stop, grow, shrink or recover a cluster that stays, and say who may use it.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             ClusterInitCommand.class,
@@ -15,6 +15,10 @@ import picocli.CommandLine.Command;
             ClusterAddCommand.class,
             ClusterDrainCommand.class,
             ClusterRemoveCommand.class,
-            ClusterRecoverCommand.class
+            ClusterRecoverCommand.class,
+            ClusterIssueCommand.class,
+            ClusterCertificatesCommand.class,
+            ClusterRevokeCommand.class,
+            ClusterRekeyCommand.class
         })
 final class ClusterCommand {}

@@ -17,7 +17,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code idem cluster init}. */
-@Command(name = "init", description = "Write a new cluster's folder. Whoever can read it can use the cluster.")
+@Command(
+        name = "init",
+        description = "Write a new cluster's folder. Whoever can read it can do everything with the cluster.")
 final class ClusterInitCommand extends Subcommand {
     @Parameters(
             paramLabel = "HOST:PORT",
@@ -35,10 +37,12 @@ final class ClusterInitCommand extends Subcommand {
     private @Nullable Integer nodes;
 
     /**
-     * Gains encryption, and proof of who is at each end. It is off on loopback, where it costs speed: 1,380 MB/s
+     * Gains encryption, and roles. It is off on loopback, where it costs speed: 1,380 MB/s
      * against 2,460 in packets of 16 KiB. Turn it on if others use the machine. See journal/transport.md.
      */
-    @Option(names = "--tls", description = "Use mutual TLS even on loopback. Elsewhere it is always used.")
+    @Option(
+            names = "--tls",
+            description = "Use mutual TLS, and so roles, even on loopback. Elsewhere it is always used.")
     private boolean tls;
 
     @Option(
@@ -83,8 +87,9 @@ final class ClusterInitCommand extends Subcommand {
             stdout().println("start it with: idem cluster up --cluster " + folder);
         } else {
             stdout().println(
-                            "copy the folder to each machine, and start its node with the line below; leave out --found ever after");
-            stdout().println("  idem node --cluster " + folder + " --address HOST:PORT --data DIR --found");
+                            "keep it safe, give each machine a folder of its own, and start its node; leave out --found ever after");
+            stdout().println("  idem cluster issue --cluster " + folder + " --role node --out nodes NAME...");
+            stdout().println("  idem node --cluster nodes/NAME --address HOST:PORT --data DIR --found");
         }
         return ExitCode.DONE;
     }

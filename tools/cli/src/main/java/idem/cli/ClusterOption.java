@@ -2,11 +2,14 @@ package idem.cli;
 
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.archive.ObjectStore;
+import idem.cluster.access.Permissions;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ConnectivityCheck;
+import idem.cluster.transport.Principal;
+import idem.cluster.transport.Role;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,6 +33,17 @@ final class ClusterOption {
 
     ClusterConfig load() {
         return Setup.attempt(() -> ClusterConfig.load(folder));
+    }
+
+    Principal principal() {
+        return Setup.attempt(load()::principal);
+    }
+
+    /** Spares a command its work if the cluster would refuse it. */
+    void require(Role needed) {
+        Permissions.objectionTo(principal(), needed).ifPresent(why -> {
+            throw CommandException.runFailed(why);
+        });
     }
 
     /** Asks for the cluster's status, and warns if it has forgotten runs, and refuses a name that would mislead. */

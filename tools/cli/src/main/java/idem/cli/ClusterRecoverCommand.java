@@ -14,6 +14,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
+import idem.cluster.transport.Role;
 import idem.cluster.transport.Transport;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
@@ -58,6 +59,7 @@ final class ClusterRecoverCommand extends Subcommand {
     @Override
     public Integer call() throws InterruptedException {
         ClusterConfig config = cluster.load();
+        cluster.require(Role.NODE);
         List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
         try {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());

@@ -52,6 +52,7 @@ public final class IdemCommand {
             DeleteCommand.class,
             HoldCommand.class,
             RetentionCommand.class,
+            ChangesCommand.class,
             ServeCommand.class,
             SimulateCommand.class,
             GenerateCommand.class);

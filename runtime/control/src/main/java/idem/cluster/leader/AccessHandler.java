@@ -13,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Comes before the leader's other handlers. It keeps a submitter to its own runs, and has a majority of the voters log each change
@@ -77,12 +78,8 @@ final class AccessHandler {
                                         .thenApply(
                                                 _ -> new Reply.NotYet("too few of the voters have logged the request")),
                         term.loop())
-                .thenApplyAsync(
-                        reply -> {
-                            conclude(asked, new Attempt(change, logged.resultNow()), reply);
-                            return reply;
-                        },
-                        term.loop());
+                .whenCompleteAsync(
+                        (reply, _) -> conclude(asked, new Attempt(change, logged.resultNow()), reply), term.loop());
     }
 
     private CompletableFuture<Reply> make(Principal who, Request.ForLeader asked) {
@@ -98,8 +95,8 @@ final class AccessHandler {
                         .orElseGet(() -> handlers.apply(request)));
     }
 
-    private void conclude(Asked asked, Attempt attempt, Reply reply) {
-        Optional<String> outcome = outcomeOf(reply);
+    private void conclude(Asked asked, Attempt attempt, @Nullable Reply reply) {
+        Optional<String> outcome = Optional.ofNullable(reply).flatMap(AccessHandler::outcomeOf);
         if (outcome.isPresent()) {
             var _ = log(attempt.change().ended(wallClockMs.getAsLong(), outcome.get()));
         } else {

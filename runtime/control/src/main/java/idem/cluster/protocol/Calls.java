@@ -93,6 +93,11 @@ public final class Calls {
         transport.roundTrips().woke(late);
     }
 
+    /** See {@link idem.cluster.transport.Links#rejection}. */
+    public Optional<String> rejection() {
+        return transport.rejection();
+    }
+
     public ClusterGeneration era() {
         return transport.era();
     }
@@ -152,8 +157,13 @@ public final class Calls {
                     Request.WhyNoLeader _,
                     Request.Allowance _,
                     Request.Identify _ -> Service.MEMBERSHIP;
-            case Request.Locate _, Request.UpdateIndex _, Request.Weigh _ -> Service.LOOKUPS;
-            case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _, Request.SyncIndex _ -> Service.CLIENT;
+            case Request.Locate _, Request.UpdateIndex _, Request.ReadChanges _, Request.Weigh _ -> Service.LOOKUPS;
+            case Request.ForLeader _,
+                    Request.ForMachine _,
+                    Request.FoundGroup _,
+                    Request.SyncIndex _,
+                    Request.KeepChanges _,
+                    Request.SyncRevocation _ -> Service.CLIENT;
         };
     }
 }

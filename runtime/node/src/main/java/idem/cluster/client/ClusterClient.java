@@ -479,6 +479,10 @@ public final class ClusterClient implements AutoCloseable {
         return new LogReader(calls, identity, object);
     }
 
+    public AccessClient access() {
+        return new AccessClient(line, transport);
+    }
+
     /** Asks all live nodes how they are, and what they are doing for those of {@code runs} that are running. */
     public Inspection inspect(LongPredicate runs) {
         return Inspection.gather(status(), runs, calls);

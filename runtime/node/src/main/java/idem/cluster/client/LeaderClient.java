@@ -167,6 +167,9 @@ final class LeaderClient {
                 return reply;
             }
             if (reply.equals(SILENCE) && nextHints.hasPassed()) {
+                calls.rejection().ifPresent(why -> {
+                    throw new ClusterException(why);
+                });
                 Optional.of(hints.get()).filter(nodes -> !nodes.isEmpty()).ifPresent(search::alsoAsk);
                 nextHints.restart();
             }

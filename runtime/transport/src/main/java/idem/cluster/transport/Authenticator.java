@@ -9,6 +9,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class Authenticator {
     private final Revocations revocations = new Revocations();
     private final DistinctLog log = new DistinctLog();
     private volatile @Nullable Tls tls;
+    private volatile @Nullable String rejection;
     private Instant nextWarning = Instant.MIN;
 
     Authenticator(ClusterConfig config, boolean isNode) throws IOException {
@@ -104,6 +106,21 @@ final class Authenticator {
                 : null;
     }
 
+    /** Takes note of why a connection was turned away, if that was for this end's certificate. */
+    void hearObjection(String why) {
+        Tls now = tls;
+        if (now != null && why.startsWith(now.own().principal().certificate())) {
+            rejection = why;
+        }
+    }
+
+    /** See {@link Links#rejection}. */
+    Optional<String> rejection() {
+        return Optional.ofNullable(tls)
+                .map(now -> objectionTo(now.own().principal(), isNode))
+                .or(() -> Optional.ofNullable(rejection));
+    }
+
     /**
      * Uses the files for new connections if they have been replaced, and says whether the authority is now another. Files that
      * can't be used change nothing. It blocks on the disk.
@@ -116,6 +133,7 @@ final class Authenticator {
                 warnOfExpiry(old.principal());
             } else if (found.isPair()) {
                 tls = prepare(found);
+                rejection = null;
                 report("new connections use " + found.principal().certificate());
                 return !found.authority().equals(old.authority());
             } else {

@@ -148,7 +148,8 @@ public final class Authority {
                 all.add(Principal.of(certificate, own.authority()));
             }
         } catch (CertificateException e) {
-            throw new BadSetupException(file + " is damaged; revoke the serial in its name, and delete it", e);
+            throw new BadSetupException(
+                    file + " is damaged; copy it again from the certificate.pem that was issued, or delete it", e);
         }
     }
 

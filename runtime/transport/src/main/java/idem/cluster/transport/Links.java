@@ -2,6 +2,7 @@ package idem.cluster.transport;
 
 import idem.cluster.time.Loop;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -36,6 +37,11 @@ public interface Links extends AutoCloseable {
     Counters counters();
 
     Revocations revocations();
+
+    /** Says why this end's own certificate is of no use, if it has expired, or a node has said that it is revoked. */
+    default Optional<String> rejection() {
+        return Optional.empty();
+    }
 
     /** Names the receiver, once, before there is any connection. */
     void deliverTo(Receiver receiver);

@@ -100,6 +100,10 @@ public final class Revocations {
         return !holder.equals(Principal.OWNER) && serials.contains(holder.serial());
     }
 
+    public Set<String> serials() {
+        return Set.copyOf(serials);
+    }
+
     int count() {
         return serials.size();
     }

@@ -8,6 +8,7 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -147,6 +148,11 @@ final class TcpLinks implements Links {
         return authenticator.revocations();
     }
 
+    @Override
+    public Optional<String> rejection() {
+        return authenticator.rejection();
+    }
+
     Authenticator authenticator() {
         return authenticator;
     }
@@ -213,6 +219,7 @@ final class TcpLinks implements Links {
         }
         if (cause instanceof TurnedAwayException || cause instanceof ProtocolException) {
             counters.turnedAway.increment();
+            authenticator.hearObjection(String.valueOf(cause.getMessage()));
             if (self.address() != null) {
                 log.report("dropped the connection with " + Objects.toString(route, "a caller") + ": "
                         + cause.getMessage());

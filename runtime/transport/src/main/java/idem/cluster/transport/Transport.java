@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -176,6 +177,11 @@ public final class Transport implements AutoCloseable {
     /** Until this is called, only holders of a node's certificate are served. No other can send anything but requests. */
     public void authorizeWith(Authorizer authorizer) {
         handlers.authorizeWith(authorizer);
+    }
+
+    /** See {@link Links#rejection}. */
+    public Optional<String> rejection() {
+        return links.rejection();
     }
 
     public Revocations revocations() {
