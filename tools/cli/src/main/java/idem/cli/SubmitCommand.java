@@ -8,6 +8,7 @@ import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Role;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -144,6 +145,7 @@ final class SubmitCommand extends Subcommand {
 
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
+        cluster.require(Role.SUBMITTER);
         RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(client));
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
