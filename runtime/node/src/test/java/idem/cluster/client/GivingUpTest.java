@@ -33,7 +33,7 @@ class GivingUpTest {
         var submit = new Request.Submit(
                 "an-identity", Origin.UNKNOWN, RunState.stopped(Phase.CANCELLED, List.of(), null, ""));
         try (var client = ClusterClient.connect(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), Duration.ZERO)) {
-            assertThatThrownBy(() -> client.record(submit))
+            assertThatThrownBy(() -> client.submitter().record(submit))
                     .isInstanceOf(UnconfirmedSubmissionException.class)
                     .hasMessageContaining("may yet run, as an-identity");
         }

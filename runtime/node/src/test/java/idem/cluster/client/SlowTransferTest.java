@@ -18,7 +18,7 @@ class SlowTransferTest {
                 var client = ClusterClient.connect(cluster.config(), Duration.ofSeconds(6))) {
             var result = new CompletableFuture<String>().completeOnTimeout("all", 9, TimeUnit.SECONDS);
 
-            assertThat(client.transfer(new Transfer<>(result, System::nanoTime), 0, "fetch", () -> {}))
+            assertThat(client.transfers().await(new Transfer<>(result, System::nanoTime), 0, "fetch", () -> {}))
                     .isEqualTo("all");
         }
     }

@@ -1,0 +1,125 @@
+package idem.cluster.client;
+
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Reads runs and their saved results from the leader. It throws rather than answer for a run of which a disk knows
+ * better. It is thread-safe.
+ */
+final class RunWatcher {
+    private static final Duration WATCH_WAIT = Duration.ofMillis(500);
+
+    private final LeaderClient line;
+    private volatile boolean refusesDoubts = true;
+
+    RunWatcher(LeaderClient line) {
+        this.line = line;
+    }
+
+    void leaveDoubtsToCaller() {
+        refusesDoubts = false;
+    }
+
+    RunStatus numbered(long run) {
+        RunStatus status = page(run, Integer.MAX_VALUE, Duration.ZERO).status();
+        refuseDoubtsAboutNumber(run);
+        return status;
+    }
+
+    Reply.Watched watch(long run, int knownResults, Duration wait) {
+        Reply.Watched news = page(run, knownResults, wait);
+        RunStatus status = news.status();
+        // Whoever follows a run is checked at the start and at the end, since a status is dear in a large cluster.
+        if (status.phase() != Phase.RUNNING || knownResults <= 0 || knownResults > status.results()) {
+            refuseDoubtsAbout(status);
+        }
+        return news;
+    }
+
+    RunStatus await(long run, String identity, Consumer<SavedResult> onResult, Consumer<RunStatus> onStatus) {
+        ResultStream follower = new ResultStream(identity, onResult);
+        int known = 0;
+        while (true) {
+            Reply.Watched news = page(run, known, WATCH_WAIT);
+            if (news.status().phase() != Phase.RUNNING || news.status().results() < known) {
+                // A count is a place in one history. One that was restored from a backup saves in another order.
+                news = allPages(run);
+                known = 0;
+            }
+            follower.take(news);
+            known += news.results().size();
+            onStatus.accept(news.status());
+            if (news.status().phase() != Phase.RUNNING) {
+                RunStatus end = news.status();
+                refuseIf(cluster -> cluster.doubtAboutResults(end));
+                return end;
+            }
+        }
+    }
+
+    Reply.Watched listing(long run) {
+        Reply.Watched listing = allPages(run);
+        refuseDoubtsAbout(listing.status());
+        return listing;
+    }
+
+    void refuseDoubtsAboutNumber(long run) {
+        refuseIf(cluster -> cluster.doubtAboutNumber(run));
+    }
+
+    private Reply.Watched allPages(long run) {
+        Map<String, SavedResult> results = new LinkedHashMap<>();
+        String identity = null;
+        while (true) {
+            int known = results.size();
+            Reply.Watched page = page(run, known, Duration.ZERO);
+            page.results().forEach(result -> results.put(result.name(), result));
+            boolean wentBack = results.size() != known + page.results().size()
+                    || results.size() > page.status().results()
+                    || !page.status().identity().equals(identity);
+            identity = page.status().identity();
+            if (known > 0 && wentBack) {
+                results.clear();
+            } else if (results.size() >= page.status().results()) {
+                return new Reply.Watched(page.status(), List.copyOf(results.values()), page.voters());
+            }
+        }
+    }
+
+    private Reply.Watched page(long run, int knownResults, Duration wait) {
+        Reply reply = line.answerTo(new Request.Watch(run, knownResults, wait.toMillis()), Reply.Watched.class);
+        if (reply instanceof Reply.Refused refused) {
+            if (refused.equals(Reply.Refused.noSuchRun(run))) {
+                refuseDoubtsAboutNumber(run);
+            }
+            throw new ClusterException(refused.why());
+        }
+        Reply.Watched news = (Reply.Watched) reply;
+        line.votersAre(news.voters());
+        return news;
+    }
+
+    private void refuseDoubtsAbout(RunStatus run) {
+        refuseIf(cluster -> cluster.doubtAboutNumber(run.id()).or(() -> cluster.doubtAboutResults(run)));
+    }
+
+    private void refuseIf(Function<ClusterStatus, Optional<String>> doubt) {
+        if (refusesDoubts) {
+            doubt.apply(line.status()).ifPresent(why -> {
+                throw new ClusterException(why);
+            });
+        }
+    }
+}

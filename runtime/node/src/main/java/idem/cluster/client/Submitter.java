@@ -1,0 +1,226 @@
+package idem.cluster.client;
+
+import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.BlobClient;
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Build;
+import idem.engine.plan.SecondCheck;
+import idem.engine.plan.Submission;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.RunState;
+import idem.verifier.input.RunInput;
+import idem.verifier.input.UnreadableInputError;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Stores a program with its input, and has the leader record it as a run. It is thread-safe. */
+final class Submitter {
+    /** How often a submission is stored, if the leader keeps finding some of it gone. */
+    private static final int MOST_UPLOADS = 12;
+
+    private final LeaderClient line;
+    private final BlobClient blobs;
+    private final Transfers transfers;
+    private final EarlyUploads earlyUploads;
+    private volatile int expectedCores;
+
+    Submitter(LeaderClient line, BlobClient blobs, Transfers transfers) {
+        this.line = line;
+        this.blobs = blobs;
+        this.transfers = transfers;
+        this.earlyUploads = new EarlyUploads(blobs);
+    }
+
+    void expectCores(int cores) {
+        expectedCores = cores;
+    }
+
+    void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files) throws InterruptedException {
+        line.status();
+        byte[] originals = SecondCheck.encode(code.join());
+        if (originals.length <= Request.BeginCheck.MOST_BYTES) {
+            line.tell(new Request.BeginCheck(originals));
+        }
+        earlyUploads.storeUntilTaken(files);
+    }
+
+    long submit(
+            ClusterStatus cluster,
+            UUID identity,
+            RunOptions booking,
+            String name,
+            CheckedProgram program,
+            byte[] jar,
+            Supplier<InputHashes> inputHashes,
+            Consumer<UploadProgress> onProgress) {
+        int[] cores = coresByNode(cluster);
+        try (Uploads uploads = earlyUploads.take()) {
+            uploads.input().onProgress(onProgress);
+            uploads.input().add(program.input());
+            return submit(
+                    identity,
+                    booking.checks().audit(),
+                    program,
+                    cores,
+                    jar,
+                    inputHashes,
+                    uploads,
+                    (storedJar, storedHashes) -> new Origin(
+                            name,
+                            storedJar,
+                            Origin.codeSha256Of(program),
+                            storedHashes,
+                            Runtime.version().toString(),
+                            Build.describe(),
+                            System.currentTimeMillis(),
+                            booking));
+        }
+    }
+
+    /** Lets the cluster drop what was sent ahead of a submission that never came. */
+    void giveUpUnsubmitted() {
+        earlyUploads.giveUp().ifPresent(hashes -> line.tell(new Request.GiveUp(hashes)));
+    }
+
+    private long submit(
+            UUID identity,
+            boolean isAudited,
+            CheckedProgram program,
+            int[] cores,
+            byte[] jar,
+            Supplier<InputHashes> inputHashes,
+            Uploads uploads,
+            BiFunction<BlobRef, BlobRef, Origin> originOf) {
+        uploads.start(jar);
+        Submission submission;
+        List<byte[]> contents;
+        List<BlobRef> stored;
+        try {
+            submission = Submission.of(
+                    program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
+            submission = isAudited ? submission.audited() : submission;
+            uploads.start(submission.plan());
+            uploads.start(submission.originals());
+            byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
+            uploads.start(hashes);
+            contents = Stream.concat(Stream.of(jar, hashes, submission.plan()), submission.packsAndOriginals().stream())
+                    .toList();
+            stored = await(uploads, contents);
+        } catch (ClusterException e) {
+            throw giveUp(uploads, e);
+        }
+        for (int attempt = 1; ; attempt++) {
+            Origin origin = originOf.apply(stored.get(0), stored.get(1));
+            RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
+                    .along(submission.line())
+                    .withInput(uploads.input().stored());
+            switch (record(new Request.Submit(identity.toString(), origin, state))) {
+                case Reply.Submitted submitted -> {
+                    return submitted.run();
+                }
+                case Reply.KeyTaken(String why) -> throw giveUp(uploads, new KeyTakenException(why));
+                case Reply.StoreAgain(List<BlobRef> lacking) -> {
+                    try {
+                        startAgain(uploads, lacking, attempt);
+                        stored = await(uploads, contents);
+                    } catch (ClusterException e) {
+                        throw giveUpAfterSending(identity.toString(), uploads, e);
+                    }
+                }
+            }
+        }
+    }
+
+    /** The last step of a submission, after which the run may exist whatever this client hears. */
+    Reply.Admission record(Request.Submit submit) {
+        Reply reply;
+        try {
+            reply = line.answerTo(submit, Reply.Admission.class);
+        } catch (ClusterException silence) {
+            throw new UnconfirmedSubmissionException(submit.identity(), silence);
+        }
+        if (reply instanceof Reply.Refused refused) {
+            throw new ClusterException(refused.why());
+        }
+        return (Reply.Admission) reply;
+    }
+
+    /** Takes the nodes that are yet to come to be like the largest that is live. */
+    private int[] coresByNode(ClusterStatus cluster) {
+        int[] live = cluster.live().stream()
+                .filter(node -> !node.draining())
+                .mapToInt(node -> node.who().cores())
+                .toArray();
+        int largest = IntStream.of(live).max().orElse(1);
+        int coming = Math.ceilDiv(Math.max(0, expectedCores - IntStream.of(live).sum()), largest);
+        return IntStream.concat(
+                        IntStream.of(live), IntStream.generate(() -> largest).limit(coming))
+                .toArray();
+    }
+
+    private List<BlobRef> await(Uploads uploads, List<byte[]> contents) {
+        awaitInput(uploads);
+        long bytes = uploads.bytes();
+        return contents.stream()
+                .map(content -> transfers.await(
+                        blobs.storing(uploads.of(content)), bytes, "store the program", uploads::holdIfDue))
+                .toList();
+    }
+
+    private SortedMap<String, List<BlobRef>> awaitInput(Uploads uploads) {
+        try {
+            transfers.await(
+                    uploads.input().transfer(), InputUpload.MOST_BYTES_AT_ONCE, "store the input", uploads::holdIfDue);
+        } catch (ClusterException e) {
+            throw e.getCause() instanceof UnreadableInputError unreadable ? unreadable.asRefusal() : e;
+        }
+        return uploads.input().chunksByFile();
+    }
+
+    private void startAgain(Uploads uploads, List<BlobRef> lacking, int attempt) {
+        if (attempt == MOST_UPLOADS) {
+            throw new ClusterException(
+                    "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining");
+        }
+        LeaderClient.pause(Timeouts.RETRY.multipliedBy(attempt));
+        line.status();
+        uploads.startAgain(lacking);
+    }
+
+    /** The leader also asks for blobs again if they have gone while it recorded the run, which then exists. */
+    private ClusterException giveUpAfterSending(String identity, Uploads uploads, ClusterException why) {
+        if (isSurelyAbsent(identity)) {
+            return giveUp(uploads, why);
+        }
+        return new UnconfirmedSubmissionException(identity, why);
+    }
+
+    private boolean isSurelyAbsent(String identity) {
+        try {
+            return line.status().runs().stream().noneMatch(run -> run.identity().equals(identity));
+        } catch (ClusterException silence) {
+            return false;
+        }
+    }
+
+    /** Makes room for the runs that are under way. If the leader does not hear of it, the blobs only stay longer. */
+    private ClusterException giveUp(Uploads uploads, ClusterException why) {
+        line.tell(new Request.GiveUp(uploads.giveUp()));
+        return why;
+    }
+}
