@@ -161,6 +161,7 @@ class RolesTest {
                         "delete run");
     }
 
+    /** Commit b6d3a6d5 made the key, for this test alone. */
     @Test
     void theKeyOfAnEarlierBuildStillWorksAndRekeyingShutsItsHoldersOut() throws Exception {
         addresses = FreePorts.onLoopback(1);

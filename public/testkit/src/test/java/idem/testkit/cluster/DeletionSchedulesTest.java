@@ -64,7 +64,7 @@ class DeletionSchedulesTest {
         var _ = client.ask(new Request.Hold("held", "", 2), Reply.Done.class);
         scene.await("empty disks", 60, () -> world.servers.stream().allMatch(server -> server.disk.blobs.isEmpty()));
         assertThat(world.servers)
-                .allMatch(server -> server.disk.readAll().records().size() == 1);
+                .allMatch(server -> server.disk.index.readAll().records().size() == 1);
     }
 
     private static Verdict play(Subject subject, long seed) {
@@ -87,7 +87,7 @@ class DeletionSchedulesTest {
                 "a disk did not forget the deleted runs",
                 seconds(60),
                 () -> world.servers.stream()
-                        .allMatch(server -> new ResultIndex(server.disk)
+                        .allMatch(server -> new ResultIndex(server.disk.index)
                                 .summary()
                                 .known()
                                 .keySet()

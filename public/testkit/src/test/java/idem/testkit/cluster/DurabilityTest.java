@@ -221,7 +221,7 @@ class DurabilityTest {
     }
 
     private static boolean isConfirmedOn(ModelDisk disk, SavedResult result) {
-        return disk.readAll().records().stream()
+        return disk.index.readAll().records().stream()
                 .map(RecordCodec.of(IndexUpdate.class)::decode)
                 .flatMap(update -> update.listing().confirmed().stream())
                 .anyMatch(confirmed -> confirmed.name().equals(result.name()));

@@ -20,11 +20,11 @@ import idem.cluster.transport.Role;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Service;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.SharedBytes;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
-import idem.engine.wire.SharedBytes;
 import idem.verifier.heap.RawFields;
 import java.time.Instant;
 import java.util.List;
@@ -164,7 +164,7 @@ class PermissionsTest {
     }
 
     private static BlobRequest.Write write(RetentionClass shelf, ResultLabel label) {
-        return new BlobRequest.Write(1, shelf, BLOB.sha256(), 1, 0, 0, label, SharedBytes.of(new byte[1]));
+        return new BlobRequest.Write(1, shelf, BLOB.sha256(), 1, 0, 0, label, SharedBytes.of(new byte[1], 0));
     }
 
     private static boolean reaches(Role role, BlobRequest request) {
