@@ -24,14 +24,23 @@ class FolderFormatTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(strings = {"4 4.mirror", "4 4.mirror 5", "4.mirror 5 5.mirror", "5 5.mirror 6", "5.mirror 6 6.mirror"})
+    @ValueSource(
+            strings = {
+                "4 4.mirror",
+                "4 4.mirror 5",
+                "4.mirror 5 5.mirror",
+                "5 5.mirror 6",
+                "5.mirror 6 6.mirror",
+                "6 6.mirror 7",
+                "6.mirror 7 7.mirror"
+            })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
         Importer.prepareOnlyMarks(root);
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-6", "format-6.mirror");
+        assertThat(marks()).containsExactly("format-7", "format-7.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -50,7 +59,8 @@ class FolderFormatTest {
                 "3 3.mirror 4 4.mirror",
                 "3 3.mirror 5 5.mirror",
                 "4 4.mirror 5 5.mirror",
-                "5 5.mirror 6 6.mirror"
+                "5 5.mirror 6 6.mirror",
+                "6 6.mirror 7 7.mirror"
             })
     void aFolderOverWhichAnOlderBackupWasCopiedIsRefused(String marks) throws IOException {
         folderMarked(marks);
@@ -68,10 +78,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("6 6.mirror 7");
+        folderMarked("7 7.mirror 8");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 7");
-        assertThat(marks()).containsExactly("format-6", "format-6.mirror", "format-7");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 8");
+        assertThat(marks()).containsExactly("format-7", "format-7.mirror", "format-8");
     }
 
     @Test
