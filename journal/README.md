@@ -90,6 +90,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
+- [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.

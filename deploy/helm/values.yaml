@@ -2,7 +2,7 @@
 image: ""
 imagePullSecrets: []
 
-# The Secret that holds the folder which `idem cluster init` wrote.
+# The Secret that holds the folder which `idem cluster issue --role node` wrote.
 credentials: idem-cluster
 
 # Set this only for the very first install, and unset it once `idem status` answers. While it is set, servers take an empty

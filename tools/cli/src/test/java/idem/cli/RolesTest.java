@@ -141,11 +141,11 @@ class RolesTest {
         as("node-2", 0, "cluster", "recover");
         start(3);
         await(() -> status().live().size() == 2);
-        as("owner", 0, "cluster", "remove", addresses.get(2));
-        nodes.remove(2).close();
         for (String client : List.of("owner", "ann", "bob", "eve")) {
             ClusterConfig.addFounders(root.resolve(client), List.of(addresses.get(3)));
         }
+        as("owner", 0, "cluster", "remove", addresses.get(2));
+        nodes.remove(2).close();
 
         assertThat(as("eve", 1, "runs")).contains("of eve has been revoked");
         assertThat(as("bob", 1, "delete", 1)).contains("was not submitted by bob");

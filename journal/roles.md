@@ -1,0 +1,43 @@
+# Certificates, roles and the log of changes
+
+**Problem.** One key, which could not be replaced, let its holder do everything, and a submission or a cancel left no line in any log. The options below
+were weighed by reasoning, and only the chosen ones were built.
+
+## What `init` writes
+- *An authority's key beside an operator's certificate,* with each node signing its own certificate as it starts. A node that can sign has the authority's key, so this
+  would only look safer. Every node would also load a certificate library at its start.
+- *The authority's key and certificate, under the old file names.* Chosen. That folder can sign anything, so it may as well be allowed everything. Scripts that copy it to every
+  machine for one job work unchanged, and so does an older folder. `issue` refuses an older key, which everybody has.
+
+Bouncy Castle writes the certificates, in place of a `keytool` process. The JDK parses and validates them. Records are still encrypted by BoringSSL where it loads,
+since the JDK's TLS [moved less than half as much](transport.md).
+
+## Where a request is judged
+A connection learns its other end's role once, with the greeting. Without a node's certificate it can carry only requests, and none with an envelope, so no node ever forwards a client's frame.
+Each such request is decoded and judged by `Permissions` before any handler sees it. That decodes it twice, but an upload's bytes are not copied for it.
+
+A table of services would not have done: any request is served on any of five services. Nor would a table of kinds, since these need their fields read:
+
+| request | what a submitter could have done with it |
+| --- | --- |
+| A write with a label | Added a result to a disk's index, for a recovery to find. |
+| A write of a checkpoint | Replaced another run's layer, since those are not hashed by their holders. |
+| A submission with a state | Recorded a finished run with any results, or begun from checkpoints of its own. |
+| A submission with the empty identity | Made every run that is no twin count as its twin. |
+| A twin of another's run | Failed that run, by cancelling the twin. |
+| A submission with another's key, and that one's hashes | Had the other's retry follow the wrong run. |
+| The question of who leads, with a mark | Told a voter of a history that never was. |
+
+Recovery was first meant for operators. But it restores queued runs with their checkpoints, unchecked, and adds results and tombstones on its sender's word. An operator
+could so have run any code on the nodes, and deleted held runs. It needs the role of a node.
+
+## Where revocations are kept
+- *In the ledger and the views.* A node would know of none until it had found a leader, and a recovery would have to carry them over. Clients would never hear of a revoked node.
+- *A set that only grows, sent on each connection.* Chosen. It costs nothing while it is empty. Its price is that any node can revoke anyone, but a node can do worse.
+
+## Where the log is kept
+- *In the ledger,* atomically with each change. The ledger is in each voter's memory, and must not grow with runs that have been deleted. So the log would need a file as well, and a part in recovery.
+- *In a file on every server,* written to a majority of the voters before the change. Chosen. A record is named by its leader's draw and a number, so files merge as sets, across any recovery. The price is one more
+  synced round trip for a change, and an outcome that may stay unknown.
+
+A voter whose disk refuses a record answers all the same, and writes it later. Otherwise full disks would forbid the deletion that frees them.
