@@ -41,3 +41,17 @@ could so have run any code on the nodes, and deleted held runs. It needs the rol
   synced round trip for a change, and an outcome that may stay unknown.
 
 A voter whose disk refuses a record answers all the same, and writes it later. Otherwise full disks would forbid the deletion that frees them.
+
+## What a submitter uploads
+The leader checks a program's code again, but its objects' first state was taken as it came. An image names any class, and a lambda by any target, and the reader
+puts any reference in any field. So an altered client could have had checked code call `Runtime.exec` through a `Function`, and taken the node's key.
+
+- *Run the wiring again on a node.* This is the only sound way. But the wiring reads the client's files, and would lie on the path of every run's start.
+- *Filter the image as it is read.* Chosen. `ImageFilter` has a list of classes, requires a lambda's target to be in its host's own constant pool, and checks each field's type. It knows the invariants of
+  buffers, string builders and digests, which reach memory unchecked. It applies to every run, so that the whole suite would show a false refusal.
+
+Reading the code for it showed three more ways. An image could name the JDK's private tables, since whole classes' static fields are numbered. Three classes of the check's runtime read fields at fixed offsets
+of objects that they did not check. And a request from the wiring could name any record of the JDK's. All three are closed.
+
+The list was tested by filtering every checkpoint of the corpus and of the libraries' tests, and the specimens of `JdkConstantsTest`. The specimens showed that its first version lacked calendars and the further charsets.
+One shared table stays open to an altered client, since honest decoders hold it: the row for unmappable double bytes. The filter is a list of known ways, and no proof that there are no others.

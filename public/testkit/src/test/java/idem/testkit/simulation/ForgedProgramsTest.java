@@ -74,6 +74,17 @@ class ForgedProgramsTest {
                 "idle serves in arrival order, but has 2 senders");
     }
 
+    @Test
+    void soDoesStateThatNoCheckedWiringCouldMake() {
+        Object[] smuggled = {new ProcessBuilder()};
+        var simulation = new Simulation(
+                new Subject(() -> forge(object -> holding(object, smuggled))), Conditions.standard(3), 1);
+        var _ = simulation.finish();
+
+        assertThat(simulation.cluster.log.state().error())
+                .contains("holds a java.lang.ProcessBuilder, which no node takes");
+    }
+
     private static void assertFails(UnaryOperator<WiredObject> change, String why) {
         var simulation = new Simulation(new Subject(() -> forge(change)), Conditions.standard(3), 1);
         var _ = simulation.finish();
@@ -110,6 +121,11 @@ class ForgedProgramsTest {
 
     private static WiredObject with(WiredObject object, int[] senders, List<String> patterns) {
         return new WiredObject(object.name(), object.type(), object.state(), object.statics(), senders, patterns);
+    }
+
+    private static WiredObject holding(WiredObject object, Object[] statics) {
+        return new WiredObject(
+                object.name(), object.type(), object.state(), statics, object.senders(), object.patterns());
     }
 
     public static final class Pair implements Program {

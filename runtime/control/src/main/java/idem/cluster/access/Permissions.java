@@ -93,9 +93,8 @@ public final class Permissions {
             // A disk does not check a checkpoint against its hash, and a label makes a blob a result.
             case BlobRequest.Write write ->
                 write.shelf() instanceof RetentionClass.Durable && write.label() == null ? Role.SUBMITTER : Role.NODE;
-            case BlobRequest.Hold _ -> Role.SUBMITTER;
+            case BlobRequest.Hold _, BlobRequest.Replicate _ -> Role.SUBMITTER;
             case BlobRequest.Relay _,
-                    BlobRequest.Replicate _,
                     BlobRequest.ReplicateLayer _,
                     BlobRequest.Confirm _,
                     BlobRequest.Survey _,

@@ -77,8 +77,8 @@ class PermissionsTest {
         assertThat(rolesOfKinds(BlobRequest.class, WRITE, Permissions::neededFor))
                 .containsExactlyInAnyOrderEntriesOf(table("""
                 READER Read Verify
-                SUBMITTER Write Hold
-                NODE Relay Replicate ReplicateLayer Confirm Survey Collect Trim
+                SUBMITTER Write Hold Replicate
+                NODE Relay ReplicateLayer Confirm Survey Collect Trim
                 """));
     }
 

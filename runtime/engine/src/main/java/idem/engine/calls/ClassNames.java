@@ -70,7 +70,11 @@ final class ClassNames {
         }
         return search(hash, likely, 0, 3)
                 .or(() -> search(
-                        hash, Stream.concat(likely.stream(), jdkClasses()).toList(), 0, MAX_DIMENSIONS))
+                                hash,
+                                Stream.concat(likely.stream(), jdkClasses()).toList(),
+                                0,
+                                MAX_DIMENSIONS)
+                        .filter(this::canBeElement))
                 .orElseThrow(() -> new IllegalStateException("a value names an unknown class, with hash " + hash));
     }
 

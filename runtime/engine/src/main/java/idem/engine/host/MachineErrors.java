@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.futures.ValueDivergence;
 import idem.engine.links.LogLostException;
 import idem.engine.plan.GraphRules;
+import idem.engine.snapshot.ImageFilter;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.ValueTooLargeError;
 import idem.verifier.runtime.Exceptions;
@@ -67,6 +68,7 @@ final class MachineErrors {
             return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
         }
         if (thrown instanceof GraphRules.Breach
+                || thrown instanceof ImageFilter.Rejected
                 || thrown instanceof UnreadableInputError
                 || thrown instanceof LogLostException
                 || thrown instanceof ValueTooLargeError) {

@@ -47,7 +47,10 @@ public sealed interface External {
         return switch (in.readInt()) {
             case 0 -> new Reference(in.readLong(), in.readSymbol(), in.readString());
             case 1 -> new Future(in.readLong(), in.readLong());
-            case 3 -> new Shared(Source.read(in));
+            case 3 -> {
+                in.rejectIfFromClient("part of a future's value");
+                yield new Shared(Source.read(in));
+            }
             default -> {
                 List<String> patterns = new ArrayList<>();
                 for (int left = in.readInt(); left > 0; left--) {

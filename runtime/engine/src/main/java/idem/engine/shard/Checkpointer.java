@@ -42,7 +42,7 @@ final class Checkpointer {
     }
 
     void start(byte[] initialImage) {
-        var in = new ImageReader(parts.world.program().statics(), List.of(initialImage));
+        var in = ImageReader.fromClient(parts.world.program().statics(), initialImage);
         InitialState.read(parts.population, parts.services, parts.index == 0, in);
         stateBytes = in.sizeBytes();
         checkpoints.startFromInitial(initialImage.length, in.chain());

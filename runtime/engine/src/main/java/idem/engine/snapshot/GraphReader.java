@@ -3,6 +3,7 @@ package idem.engine.snapshot;
 import static java.lang.invoke.MethodType.methodType;
 
 import idem.verifier.heap.HashTables;
+import idem.verifier.heap.Layout.Slot;
 import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -24,6 +25,7 @@ final class GraphReader {
     private final StaticObjects statics;
     private final ImageReader image;
     private final StreamReader in;
+    private final boolean isFiltered;
 
     /** Null stands for a class of externals. */
     private final List<@Nullable Shape> classes = new ArrayList<>();
@@ -40,10 +42,11 @@ final class GraphReader {
     private boolean abandoned;
     private boolean anyConstants;
 
-    GraphReader(StaticObjects statics, ImageReader image, StreamReader in) {
+    GraphReader(StaticObjects statics, ImageReader image, StreamReader in, boolean isFiltered) {
         this.statics = statics;
         this.image = image;
         this.in = in;
+        this.isFiltered = isFiltered;
     }
 
     @Nullable
@@ -94,9 +97,22 @@ final class GraphReader {
             }
         }
         shape.readPrimitives(object, in);
+        if (isFiltered) {
+            readFilteredReferences(object, shape, externals);
+            return;
+        }
         for (long offset : shape.referenceOffsets) {
             RawFields.putReference(object, offset, readReference(externals));
         }
+    }
+
+    private void readFilteredReferences(Object object, Shape shape, Externals externals) {
+        for (Slot slot : shape.references) {
+            Object value = readReference(externals);
+            ImageFilter.checkField(slot, value);
+            RawFields.putReference(object, slot.offset(), value);
+        }
+        ImageFilter.checkObject(object);
     }
 
     private @Nullable Object readReference(Externals externals) {
@@ -108,6 +124,9 @@ final class GraphReader {
         return switch ((int) tag & Tag.MASK) {
             case Tag.CONSTANT -> {
                 abandoned = number == Tag.ABANDONED;
+                if (abandoned && isFiltered) {
+                    throw new ImageFilter.Rejected("a graph that is cut short");
+                }
                 yield number < Tag.FIRST_STATIC ? null : readConstant(number - Tag.FIRST_STATIC);
             }
             case Tag.FROM_START -> met.get(number);
@@ -134,7 +153,7 @@ final class GraphReader {
             case BOX -> shape.readBox(in);
             case STRING -> in.readString();
             case ENUM -> readEnum(shape.type);
-            case CLASS -> ClassNames.find(in.readString(), statics.loader());
+            case CLASS -> readClassObject();
             case LOCALE -> Locales.read(in);
             case ZONE -> ZoneId.of(in.readString());
             case CURRENCY -> Currency.getInstance(in.readString());
@@ -198,13 +217,42 @@ final class GraphReader {
                     + " read it with the same program and JDK");
         }
         anyConstants = true;
-        return statics.get(number);
+        Object constant = statics.get(number);
+        if (isFiltered && statics.isSentinel(number)) {
+            ImageFilter.checkSentinel(constant);
+        }
+        return constant;
     }
 
     private @Nullable Shape readClass(int number) {
         if (number == classes.size()) {
-            classes.add(image.readBoolean() ? null : Shape.named(in.readString(), in.readNumber(), statics.loader()));
+            classes.add(image.readBoolean() ? null : readShape());
         }
         return classes.get(number);
+    }
+
+    private Shape readShape() {
+        Shape shape = Shape.named(readClassName(), in.readNumber(), statics.loader());
+        if (isFiltered) {
+            ImageFilter.checkClass(shape.type);
+        }
+        return shape;
+    }
+
+    /** A program can get instances from a class only if it is an enum. */
+    private Class<?> readClassObject() {
+        Class<?> type = ClassNames.find(readClassName(), statics.loader());
+        if (isFiltered && type.isEnum()) {
+            ImageFilter.checkClass(type);
+        }
+        return type;
+    }
+
+    private String readClassName() {
+        String name = in.readString();
+        if (isFiltered) {
+            ImageFilter.checkName(name);
+        }
+        return name;
     }
 }

@@ -1,6 +1,12 @@
 package idem.engine.snapshot;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.Serializable;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.constant.ConstantDescs;
 import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -13,6 +19,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -54,6 +61,36 @@ final class HiddenLambdas {
 
     static Class<?> remake(String recipe) {
         return REMADE.computeIfAbsent(recipe, HiddenLambdas::spin);
+    }
+
+    static String hostOf(String recipe) {
+        return recipe.substring(0, recipe.indexOf(SEPARATOR));
+    }
+
+    /** Says whether the host's own code has a lambda with the recipe's target. */
+    static boolean isInItsHost(String recipe) {
+        List<String> parts = List.of(recipe.split(SEPARATOR));
+        String name = parts.get(4).equals("new") ? ConstantDescs.INIT_NAME : parts.get(6);
+        try (InputStream host = LOADER.getResourceAsStream(parts.get(0).replace('.', '/') + ".class")) {
+            Class<?> owner = Class.forName(parts.get(5), false, LOADER);
+            for (PoolEntry entry : ClassFile.of()
+                    .parse(Objects.requireNonNull(host).readAllBytes())
+                    .constantPool()) {
+                if (entry instanceof MethodHandleEntry handle
+                        && handle.reference().name().equalsString(name)
+                        && handle.reference().type().equalsString(parts.get(7))) {
+                    Class<?> named = Class.forName(
+                            handle.reference().owner().asInternalName().replace('/', '.'), false, LOADER);
+                    // The other handles of a class are those of its bootstrap methods.
+                    if (owner.isAssignableFrom(named) && !parts.get(7).startsWith("(Ljava/lang/invoke/")) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        } catch (IOException | ClassNotFoundException e) {
+            throw JdkInternals.failed("the host of the lambda `" + recipe + "`", e);
+        }
     }
 
     private static String describe(Class<?> lambda) throws ReflectiveOperationException {

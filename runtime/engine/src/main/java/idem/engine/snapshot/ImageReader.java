@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ImageReader {
     private final StaticObjects statics;
     private final Paging paging;
+    private final boolean isFiltered;
     private final ChunkReader chunks;
     private final StreamReader in;
     private final GraphReader graphs;
@@ -28,11 +29,21 @@ public final class ImageReader {
 
     /** Does the same, and treats large graphs as {@code paging} says. */
     public ImageReader(StaticObjects statics, List<byte[]> blobsOldestFirst, Paging paging) {
+        this(statics, blobsOldestFirst, paging, false);
+    }
+
+    private ImageReader(StaticObjects statics, List<byte[]> blobsOldestFirst, Paging paging, boolean isFiltered) {
+        this.isFiltered = isFiltered;
         this.paging = paging;
         this.statics = statics;
         chunks = new ChunkReader(blobsOldestFirst);
         in = new StreamReader(chunks);
-        graphs = new GraphReader(statics, this, in);
+        graphs = new GraphReader(statics, this, in, isFiltered);
+    }
+
+    /** Opens an image that a client has written. Reading it may throw {@link ImageFilter.Rejected}. */
+    public static ImageReader fromClient(StaticObjects statics, byte[] blob) {
+        return new ImageReader(statics, List.of(blob), Paging.on(1), true);
     }
 
     /** Returns the chain that this image's writer ended with. */
@@ -43,6 +54,13 @@ public final class ImageReader {
     /** Guesses the memory of all that the image holds, once it has been read. */
     public long sizeBytes() {
         return chunks.sizeBytes();
+    }
+
+    /** Comes before the reading of something that only a node writes. */
+    public void rejectIfFromClient(String what) {
+        if (isFiltered) {
+            throw new ImageFilter.Rejected(what);
+        }
     }
 
     public int readInt() {

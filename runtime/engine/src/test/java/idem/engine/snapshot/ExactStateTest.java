@@ -59,6 +59,16 @@ class ExactStateTest {
     }
 
     @ParameterizedTest
+    @MethodSource("states")
+    void mayComeFromAClient(String name) throws Exception {
+        StaticObjects client = load();
+        byte[] image = write(create(name, client), client, new Tracker(), Integer.MAX_VALUE);
+
+        assertThat(observe(ImageReader.fromClient(load(), image).readGraph(NONE)))
+                .isEqualTo(observe(create(name, load())));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {Integer.MAX_VALUE, 0})
     void survivesAMoveToAJvmWithOtherHashesAndFieldOffsets(int small, @TempDir Path folder) throws Exception {
         for (String name : states()) {

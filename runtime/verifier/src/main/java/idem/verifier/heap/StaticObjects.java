@@ -32,6 +32,7 @@ public final class StaticObjects {
     private final List<Field> programFields = new ArrayList<>();
     private final Set<Class<?>> types = new HashSet<>();
     private final ClassLoader loader;
+    private int sentinelNumbers;
 
     private StaticObjects(ClassLoader loader) {
         this.loader = loader;
@@ -70,6 +71,7 @@ public final class StaticObjects {
             throw new IllegalArgumentException("the loader does not define the program's classes", e);
         }
         SentinelHolders.unnamed().forEach(index::add);
+        index.sentinelNumbers = index.size();
         Set<Object> sentinels = Collections.newSetFromMap(new IdentityHashMap<>());
         sentinels.addAll(index.numbers.keySet());
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -99,6 +101,11 @@ public final class StaticObjects {
     /** Returns the number of {@code object}, or -1 if no static field leads to it. An atom may have none even so. */
     public int numberOf(Object object) {
         return numbers.getOrDefault(object, -1);
+    }
+
+    /** Says whether a number is that of a constant outside the program, which every run in this JVM shares. */
+    public boolean isSentinel(int number) {
+        return number < sentinelNumbers;
     }
 
     /** Returns the object that has {@code number} here, and so its twin in any other JVM. */

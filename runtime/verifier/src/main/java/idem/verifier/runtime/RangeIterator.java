@@ -4,6 +4,7 @@ import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -12,8 +13,9 @@ import java.util.TreeMap;
  * first key that a program's {@code ==} would take for the fence.
  */
 final class RangeIterator<E> implements Iterator<E> {
-    private static final Layout ITERATOR =
-            Layout.of(new TreeMap<>().descendingMap().entrySet().iterator().getClass());
+    private static final Class<?> OF_A_RANGE =
+            new TreeMap<>().descendingMap().entrySet().iterator().getClass().getSuperclass();
+    private static final Layout ITERATOR = Layout.of(OF_A_RANGE);
     private static final long FENCE = ITERATOR.offsetOf("fenceKey");
     private static final long NEXT = ITERATOR.offsetOf("next");
 
@@ -42,7 +44,8 @@ final class RangeIterator<E> implements Iterator<E> {
     }
 
     private void matchFence() {
-        if (RawFields.getReference(inner, NEXT) instanceof Map.Entry<?, ?> next
+        // A client may have put any iterator in an image.
+        if (RawFields.getReference(OF_A_RANGE.cast(Objects.requireNonNull(inner)), NEXT) instanceof Map.Entry<?, ?> next
                 && Identities.same(next.getKey(), RawFields.getReference(inner, FENCE))) {
             RawFields.putReference(inner, FENCE, next.getKey());
         }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -68,7 +69,7 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
 
     @Override
     public int size() {
-        int changes = RawFields.getInt(tree, CHANGES);
+        int changes = RawFields.getInt(Objects.requireNonNull(tree), CHANGES);
         if (size == 0 || changes != changesAtCount) {
             int count = 0;
             for (Iterator<?> each = entries.iterator(); each.hasNext(); each.next()) {

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +102,9 @@ public final class Walks {
         }
 
         private int changes() {
-            return RawFields.getInt(source, source instanceof ArrayList ? LIST_CHANGES : TREE_CHANGES);
+            return source instanceof ArrayList
+                    ? RawFields.getInt(source, LIST_CHANGES)
+                    : RawFields.getInt(TreeMap.class.cast(Objects.requireNonNull(source)), TREE_CHANGES);
         }
     }
 }
