@@ -31,7 +31,7 @@ class SocketsTest {
     void aSocketThatReachesItselfIsRefusedAndLeavesThePortFree() throws IOException {
         Address down = Address.loopback(portOfAnOutgoingConnection());
         try (var links = new TcpLinks(ClusterConfig.onLoopback(List.of(down)), null, 1, HEAP_BYTES);
-                var sockets = new Sockets(null, 1)) {
+                var sockets = new Sockets(links.authenticator(), 1)) {
             for (long startNs = System.nanoTime(); System.nanoTime() - startNs < PATIENCE.toNanos(); ) {
                 EventLoop loop = sockets.nextLoop();
                 var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
@@ -72,7 +72,7 @@ class SocketsTest {
     @Test
     void aDialThatComesJustAfterClosingThrowsNothingForNettyToPrint() throws IOException {
         try (var links = new TcpLinks(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), null, 1, 1 << 20)) {
-            Sockets sockets = new Sockets(null, 1);
+            Sockets sockets = new Sockets(links.authenticator(), 1);
             EventLoop loop = sockets.nextLoop();
             var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), 1 << 20));
             sockets.close();
@@ -85,7 +85,7 @@ class SocketsTest {
     void aDialThatClosingOvertakesGivesNettyNoSocket() throws IOException {
         List<Address> down = FreePorts.onLoopback(1);
         try (var links = new TcpLinks(ClusterConfig.onLoopback(down), null, 1, HEAP_BYTES)) {
-            var sockets = new Sockets(null, 1);
+            var sockets = new Sockets(links.authenticator(), 1);
             EventLoop loop = sockets.nextLoop();
             List<String> calls = new ArrayList<>();
             InvocationHandler closeFirst = (_, method, arguments) -> {
