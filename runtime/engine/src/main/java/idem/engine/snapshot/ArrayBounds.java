@@ -33,7 +33,8 @@ final class ArrayBounds {
 
     private static boolean fits(CharSequence builder, int capacity) {
         byte coder = RawFields.getByte(builder, offsetIn(builder, "coder"));
-        return (coder == 0 || coder == 1) && builder.length() >= 0 && builder.length() <= capacity;
+        int count = RawFields.getInt(builder, offsetIn(builder, "count"));
+        return (coder == 0 || coder == 1) && count >= 0 && count <= capacity;
     }
 
     private static boolean liesInItsArray(Buffer buffer, int elementBytes) {
