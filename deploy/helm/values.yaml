@@ -1,4 +1,4 @@
-# The image that you built from deploy/Containerfile. Nodes must have the same build, so never move its tag.
+# The image that you built from deploy/Containerfile. A run uses only the nodes of one build, so never move its tag.
 image: ""
 imagePullSecrets: []
 

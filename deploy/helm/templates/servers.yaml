@@ -41,7 +41,7 @@ spec:
   serviceName: {{ $.Release.Name }}
   replicas: {{ $.Values.servers.replicas }}
   podManagementPolicy: Parallel
-  # Nodes of different builds refuse each other, so a new image must not be rolled out one pod at a time.
+  # Pods may go one at a time only if the new image has the same protocol, so the operator deletes them.
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {{- include "idem.labels" $group | nindent 6 }}

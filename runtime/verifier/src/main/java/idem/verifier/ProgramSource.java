@@ -77,7 +77,8 @@ public final class ProgramSource {
                 path -> !homeOf(path, program.getClassLoader()).equals(home));
     }
 
-    static ProgramSource of(Originals originals) {
+    /** Takes the class files that an earlier check has read. */
+    public static ProgramSource of(Originals originals) {
         return new ProgramSource(
                 originals.entryClass(),
                 Map.copyOf(originals.classFiles())::get,

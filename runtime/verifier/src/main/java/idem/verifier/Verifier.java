@@ -11,6 +11,7 @@ import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
 import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.input.RecordedInput;
 import idem.verifier.program.CheckedClasses;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
@@ -38,13 +39,13 @@ public final class Verifier {
     private static final Duration LIMIT_FOR_CODE = DEFAULT_LIMIT.multipliedBy(10);
 
     private final ProgramSource source;
-    private final Input input;
+    private final RecordedInput input;
     private final Confinement confinement;
     private volatile List<Refusal> codeRefusals = List.of();
 
     private Verifier(ProgramSource source, Input input, Confinement confinement) {
         this.source = source;
-        this.input = input;
+        this.input = new RecordedInput(input);
         this.confinement = confinement;
     }
 
@@ -191,7 +192,8 @@ public final class Verifier {
                 run.requests(),
                 run.input(),
                 code.warnings(),
-                source.originals());
+                source.originals(),
+                input);
     }
 
     private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {

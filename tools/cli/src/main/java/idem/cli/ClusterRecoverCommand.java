@@ -79,7 +79,7 @@ final class ClusterRecoverCommand extends Subcommand {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
                 try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
-                    ConnectivityCheck.requireThisBuild(transport, nodes);
+                    ConnectivityCheck.requireThisProtocol(transport, nodes);
                 }
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());

@@ -59,6 +59,9 @@ final class SimulateCommand implements Callable<Integer> {
                     "Have machines go for good and others come, as in a cloud: workers, whole zones, and with notice.")
     private boolean rented;
 
+    @Option(names = "--upgrade", description = "With --nodes, also restart the nodes one by one on other builds.")
+    private boolean upgrade;
+
     @Override
     public Integer call() {
         if (schedules < 1) {
@@ -71,6 +74,9 @@ final class SimulateCommand implements Callable<Integer> {
         if (rented && (standardFaults || (nodes != null && nodes > 0 && nodes < LEAST_RENTED))) {
             throw CommandException.badUsage(
                     "--rented needs at least " + LEAST_RENTED + " nodes, and excludes --standard-faults");
+        }
+        if (upgrade && (nodes == null || rented || standardFaults)) {
+            throw CommandException.badUsage("--upgrade needs --nodes, and excludes --rented and --standard-faults");
         }
         // The simulated nodes' logs would bury the report.
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
@@ -94,6 +100,9 @@ final class SimulateCommand implements Callable<Integer> {
         if (rented) {
             return each -> ClusterSimulation.runRented(subject, whole, each);
         }
+        if (upgrade) {
+            return each -> ClusterSimulation.runUpgraded(subject, whole, each);
+        }
         if (!standardFaults) {
             return each -> ClusterSimulation.run(subject, whole, each);
         }
@@ -107,7 +116,8 @@ final class SimulateCommand implements Callable<Integer> {
     private String options() {
         return (nodes == null ? "" : " --nodes " + nodes)
                 + (standardFaults ? " --standard-faults" : "")
-                + (rented ? " --rented" : "");
+                + (rented ? " --rented" : "")
+                + (upgrade ? " --upgrade" : "");
     }
 
     private Subject subject() {

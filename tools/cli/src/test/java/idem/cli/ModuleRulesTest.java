@@ -115,6 +115,7 @@ class ModuleRulesTest {
                         "CheckProcess",
                         "CheckQueue",
                         "ReplayProcess",
+                        "RewireProcess",
                         "Watchdog");
     }
 

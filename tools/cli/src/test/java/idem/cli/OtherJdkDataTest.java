@@ -71,9 +71,8 @@ class OtherJdkDataTest {
             }
             Invocation submit = Invocation.of("submit", "hello", "--cluster", cluster, "--out", folder.resolve("out"));
             assertThat(submit.exitCode()).as(submit.out()).isNotZero();
-            assertThat(submit.err())
-                    .contains("it runs a JDK with time zones 2099z-")
-                    .doesNotContain("locales");
+            assertThat(submit.err()).contains("no node has this client's build, " + Build.id(), "time zones");
+            assertThat(Invocation.of("runs", "--cluster", cluster).out()).contains("no runs");
         } finally {
             node.destroyForcibly().waitFor();
         }

@@ -13,7 +13,6 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Build;
 import idem.cluster.transport.Transport;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.plan.Submission;
@@ -88,21 +87,16 @@ final class Client {
     /** Submits a run of the program, and passes on its number. With another {@code code}, it passes for another program. */
     void submit(String identity, String code, RunOptions booking, LongConsumer accepted) {
         Submission submission = world.layout.submission();
-        List<CompletableFuture<BlobRef>> uploads = Stream.concat(
-                        Stream.of(submission.plan()), submission.packsAndOriginals().stream())
-                .map(blobs::putDurable)
-                .toList();
-        var _ = CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> {
-                    List<BlobRef> stored =
-                            uploads.stream().map(CompletableFuture::join).toList();
+        var _ = store(submission, blobs)
+                .thenCompose(stored -> {
                     BlobRef plan = stored.getFirst();
-                    var origin = new Origin("simulated", plan, code, plan, "", Build.describe(), 0, booking);
+                    var origin = new Origin("simulated", plan, code, plan, "", World.nameOfBuild(0), 0, booking);
                     // Shards are otherwise dealt out blindly, which makes more of their traffic cross the network.
                     PlacementOrder order =
                             submission.line().dedicated().length > 0 ? submission.line() : PlacementOrder.EMPTY;
                     RunState state = RunState.submitted(plan, stored.subList(1, stored.size()), submission.shards())
-                            .along(order);
+                            .along(order)
+                            .withWiringInput(List.of(plan));
                     return ask(new Request.Submit(identity, origin, state), Reply.Admission.class);
                 })
                 .thenAccept(admission -> {
@@ -113,6 +107,16 @@ final class Client {
                         case Reply.StoreAgain _ -> core.after(REFRESH, () -> submit(identity, code, booking, accepted));
                     }
                 });
+    }
+
+    /** Stores the plan, and after it the packs. */
+    static CompletableFuture<List<BlobRef>> store(Submission submission, BlobClient blobs) {
+        List<CompletableFuture<BlobRef>> uploads = Stream.concat(
+                        Stream.of(submission.plan()), submission.packsAndOriginals().stream())
+                .map(blobs::putDurable)
+                .toList();
+        return CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> uploads.stream().map(CompletableFuture::join).toList());
     }
 
     CompletableFuture<byte[]> fetch(BlobRef blob) {

@@ -76,6 +76,15 @@ public final class ClusterSimulation {
      * @param nodes how many the cluster is founded with, or 0 for a few, as the seed says
      */
     public static Verdict run(Subject subject, int nodes, long seed) {
+        return run(subject, nodes, seed, false);
+    }
+
+    /** As {@link #run}, with a {@link RollingUpgrade} beside the other faults. */
+    public static Verdict runUpgraded(Subject subject, int nodes, long seed) {
+        return run(subject, nodes, seed, true);
+    }
+
+    private static Verdict run(Subject subject, int nodes, long seed, boolean upgrades) {
         return onOwnThread(() -> {
             Dice dice = new Dice(seed);
             Conditions drawn = Conditions.draw(dice);
@@ -88,6 +97,9 @@ public final class ClusterSimulation {
                 return simulation.verdict();
             }
             var faults = new RandomFaults(simulation.world, simulation.client);
+            if (upgrades) {
+                return simulation.upgradeAndFinish(faults);
+            }
             if (nodes == 0 && dice.oneIn(4)) {
                 simulation.rivals = new Rivals(simulation.world, simulation.client, dice);
             }
@@ -160,6 +172,18 @@ public final class ClusterSimulation {
     Verdict verdict() {
         world.coverage.add("virtual seconds", world.timeline.nowNs() / Timeline.SECOND);
         return new Verdict(seed, List.copyOf(world.violations), world.coverage, world.timeline.trace());
+    }
+
+    /** It begins once the run is accepted, since the client's build may be gone later. */
+    Verdict upgradeAndFinish(RandomFaults faults) {
+        if (!await(
+                "the run was not accepted",
+                RUN_PATIENCE_NS,
+                () -> world.history.run().isPresent())) {
+            return verdict();
+        }
+        var upgrade = new RollingUpgrade(world);
+        return finish(() -> faults.areOver() && upgrade.isOver());
     }
 
     private boolean awaitEnd() {
@@ -297,6 +321,7 @@ public final class ClusterSimulation {
             case Entry.Forget _ -> "nodes forgotten";
             case Entry.Move _ -> "repairs";
             case Entry.Advance(long _, RunCommand.SecureFallback _) -> "fallbacks secured";
+            case Entry.Rewire _ -> "runs started again on another build";
             case Entry.Trim _ -> "trims";
             case Entry.Advance(long _, RunCommand.Keep _) -> "records of chunks";
             case Entry.Advance(long _, RunCommand.Reassign reassign) ->

@@ -40,6 +40,9 @@ final class Server {
 
     String zone = "";
 
+    /** Which build its nodes are started with, counted from 0. */
+    int build;
+
     /** How many times as long as a usual machine this one takes. */
     double slowness;
     /** A machine without power does not even refuse a connection. */

@@ -3,22 +3,29 @@ package idem.testkit.cluster;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.ledger.Rewiring;
 import idem.cluster.node.ClusterMember;
 import idem.cluster.node.Machine;
+import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Load;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Transport;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
+import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.replay.Replays;
 import idem.engine.replay.Verdict;
+import idem.testkit.simulation.Layout;
+import idem.testkit.simulation.Violation.Promise;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -40,12 +47,16 @@ final class SimulatedNode implements Machine {
     private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
     private final ModelDisk disk;
+    private final String build;
+    private final Layout layout;
     final Transport transport;
     private final ResultIndex index;
 
     SimulatedNode(World world, Server server) {
         this.world = world;
         disk = server.disk;
+        build = World.nameOfBuild(server.build);
+        layout = world.layoutOfBuild.apply(server.build);
         core = world.newCore(server);
         links = new ModelLinks(world, server, core, server.address);
         worker = new Worker(core, world.conditions.clockStepNs());
@@ -59,7 +70,8 @@ final class SimulatedNode implements Machine {
                 1,
                 server.worker,
                 server.zone,
-                server.twin);
+                server.twin,
+                build);
         member = new ClusterMember(world.config, who, transport, this);
     }
 
@@ -120,7 +132,21 @@ final class SimulatedNode implements Machine {
 
     @Override
     public CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals) {
-        return core.offload(world.layout::objection);
+        return core.offload(() -> layoutOf(plan).objection());
+    }
+
+    @Override
+    public CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs) {
+        Submission submission = layout.submission();
+        return Client.store(submission, blobs)
+                .thenApply(stored -> new Reply.Rewired(new Rewiring(
+                        build,
+                        "",
+                        "",
+                        stored.getFirst(),
+                        stored.subList(1, stored.size()),
+                        submission.shards(),
+                        submission.line())));
     }
 
     @Override
@@ -134,7 +160,8 @@ final class SimulatedNode implements Machine {
                 worker::nanoTime,
                 worker::peekNs,
                 world.conditions.settings(),
-                _ -> Objects.requireNonNullElseGet(links.server.faultyProgram, () -> world.layout.loadedOn(node)));
+                code -> Objects.requireNonNullElseGet(
+                        links.server.faultyProgram, () -> layoutOf(code).loadedOn(node)));
         host.join(backlogs);
         host.useReplayer((_, sample, _) -> core.offload(() -> replay(sample, node)));
         var released = new CompletableFuture<Void>();
@@ -166,8 +193,15 @@ final class SimulatedNode implements Machine {
         return hosts.containsKey(run);
     }
 
+    private Layout layoutOf(byte[] plan) {
+        if (!Arrays.equals(plan, layout.submission().plan())) {
+            world.breach(Promise.P1).accept("a node of " + build + " was to load another build's plan");
+        }
+        return layout;
+    }
+
     private Verdict replay(byte[] sample, int node) {
-        Verdict verdict = Replays.judge(sample, world.layout.loadedOn(node), () -> false);
+        Verdict verdict = Replays.judge(sample, layout.loadedOn(node), () -> false);
         world.coverage.add("stretches replayed", verdict.same());
         return verdict.costing(REPLAY_NS, 0);
     }

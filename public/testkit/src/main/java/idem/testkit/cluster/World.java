@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** The simulated servers and all that joins them, and what can be done to them. */
@@ -49,6 +50,9 @@ final class World {
     /** How much of each node's heap each of its runs seems to take. */
     int heapPercentPerRun = 20;
 
+    /** What each build makes of the program. Each cuts it in another way, so none could use another's plan or checkpoints. */
+    IntFunction<Layout> layoutOfBuild;
+
     private final Map<Address, Server> byAddress = new HashMap<>();
     private final Map<String, Set<String>> everSyncedOn = new HashMap<>();
     private int disks;
@@ -60,7 +64,8 @@ final class World {
     World(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, Dice dice) {
         this.dice = dice;
         this.conditions = conditions;
-        layout = subject.inShards(conditions.shards());
+        layoutOfBuild = build -> subject.inShards(conditions.shards() + build);
+        layout = layoutOfBuild.apply(0);
         while (servers.size() < conditions.machines()) {
             addServer(servers.size() >= fleet.servers(), fleet.zoneOf(servers.size()));
         }
@@ -75,6 +80,10 @@ final class World {
         VoterId.founding(config)
                 .forEach(seat -> serverAt(seat.address()).disk.seats.put(seat.id(), SeatState.BLANK));
         servers.forEach(server -> timeline.after(dice.upTo(300 * Timeline.MS), () -> boot(server)));
+    }
+
+    static String nameOfBuild(int build) {
+        return "build-" + build;
     }
 
     Server addServer() {

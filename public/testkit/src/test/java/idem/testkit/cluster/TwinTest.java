@@ -55,6 +55,23 @@ class TwinTest {
         assertThat(verdict.violations()).isEmpty();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoesARollingUpgrade(long seed) {
+        Verdict verdict = ClusterSimulation.onOwnThread(() -> {
+            var dice = new Dice(seed);
+            ClusterSimulation simulation = cluster(SHORT, Conditions.draw(dice).on(dice.between(6, 9)), seed);
+            assertThat(simulation.start()).isTrue();
+            simulation.await(
+                    "the twin did not come",
+                    60 * Timeline.SECOND,
+                    () -> simulation.world.history.ledger().run(2).isPresent());
+            return simulation.upgradeAndFinish(new RandomFaults(simulation.world, simulation.client));
+        });
+
+        assertThat(verdict.violations()).isEmpty();
+    }
+
     /** A flip may be lost with its node before anybody has seen its effect, and the run is then right. */
     @ParameterizedTest
     @MethodSource("seeds")

@@ -56,7 +56,8 @@ class UncheckedProgramTest {
                 checked.requests(),
                 checked.input(),
                 checked.warnings(),
-                checked.originals());
+                checked.originals(),
+                checked.wiringInput());
     }
 
     public static final class Now implements Program {

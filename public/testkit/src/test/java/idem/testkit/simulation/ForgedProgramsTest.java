@@ -105,7 +105,8 @@ class ForgedProgramsTest {
                 program.requests(),
                 program.input(),
                 program.warnings(),
-                originals);
+                originals,
+                program.wiringInput());
     }
 
     private static WiredObject with(WiredObject object, int[] senders, List<String> patterns) {

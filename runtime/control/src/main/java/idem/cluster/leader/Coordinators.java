@@ -10,7 +10,6 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Build;
 import idem.cluster.transport.RunTag;
 import idem.cluster.twin.Confirmation;
 import idem.cluster.twin.Sides;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,7 +65,9 @@ final class Coordinators {
     private record Tagged(
             long tag, Coordinator coordinator, @Nullable Confirmation confirmation) {}
 
-    /** The nodes as the ordinary runs see them, or as the twins do. */
+    private record PoolKey(boolean isTwin, String build) {}
+
+    /** The nodes as the ordinary runs of one build see them, or as its twins do. */
     private record Pool(List<Member> live, List<Member> suspected, List<Member> bystanders) {}
 
     private final Term term;
@@ -79,6 +81,7 @@ final class Coordinators {
 
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
+    private final Set<Long> lackingRoom = ConcurrentHashMap.newKeySet();
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
     private final NodeSpeeds speeds = new NodeSpeeds();
     private final Map<Long, Tagged> byRun = new HashMap<>();
@@ -151,6 +154,11 @@ final class Coordinators {
         return holdups.getOrDefault(run, "");
     }
 
+    /** Says whether a run has filled the nodes that it may use. May be called from any thread. */
+    boolean lacksRoom(long runTag) {
+        return lackingRoom.contains(runTag);
+    }
+
     void close() {
         closed = true;
     }
@@ -172,23 +180,20 @@ final class Coordinators {
                         .isEmpty());
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
+        lackingRoom.removeIf(tag -> !byRun.containsKey(RunTag.numberIn(tag)));
         rejectedBlobs.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
             return;
         }
-        var sides = new Sides(ledger.roster().disks());
-        Pool ordinary = poolOf(facts, sides::runsOrdinaryRuns);
-        Pool ofTwins = poolOf(facts, sides::runsTwins);
+        Map<PoolKey, Pool> pools = new HashMap<>();
+        Function<RunRecord, Pool> poolOf = run ->
+                pools.computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
         for (RunRecord run : running) {
-            if (!run.origin().isOfThisBuild()) {
-                stopForeign(run);
-                continue;
-            }
             if (run.isQueued()) {
                 continue;
             }
-            Pool pool = run.isTwin() ? ofTwins : ordinary;
+            Pool pool = poolOf.apply(run);
             guarded(run.id(), () -> {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
@@ -202,13 +207,13 @@ final class Coordinators {
                                     run.state().course().mostOwners()
                                             - pool.live().size(),
                                     facts));
-                    Optional<String> unconfirmed = confirm(run, tagged, ofTwins, ledger);
+                    Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
+                    Optional<BlockedReason> blocked = coordinator.holdup();
+                    noteRoom(run.tag(), blocked);
                     progress.put(run.id(), coordinator.progress());
                     note(
                             run.id(),
-                            coordinator
-                                    .holdup()
-                                    .map(holdup -> describe(holdup, ledger.roster()))
+                            blocked.map(holdup -> describe(holdup, ledger.roster()))
                                     .or(() -> rejectedBlobs.explain(run.id(), ledger.roster()))
                                     .or(() -> unconfirmed)
                                     .orElse(""));
@@ -217,15 +222,29 @@ final class Coordinators {
         }
     }
 
-    private Pool poolOf(Facts facts, Predicate<NodeRecord> side) {
+    /** Nodes of other builds count as away, so a run that does not fit the rest waits for the {@link RunRewirer}, instead of failing. */
+    private Pool poolOf(RunRecord run, Facts facts) {
+        var sides = new Sides(facts.ledger().roster().disks());
+        String build = run.origin().buildId();
+        Predicate<NodeRecord> onSide = node -> !node.standing().isRetired() && sides.isOnSideOf(run, node);
+        Predicate<NodeRecord> usable =
+                onSide.and(node -> node.isLive() && node.who().build().equals(build));
         return new Pool(
-                members(facts, side.and(NodeRecord::isLive)),
-                members(facts, side.and(node -> node.standing() == NodeState.SUSPECTED)),
-                members(facts, side.negate().and(NodeRecord::isLive)));
+                members(facts, usable),
+                members(facts, onSide.and(usable.negate())),
+                members(facts, usable.negate().and(NodeRecord::isLive)));
+    }
+
+    private void noteRoom(long tag, Optional<BlockedReason> blocked) {
+        if (blocked.isPresent() && blocked.get().lack() == BlockedReason.Lack.ROOM) {
+            lackingRoom.add(tag);
+        } else {
+            lackingRoom.remove(tag);
+        }
     }
 
     /** Compares a run with its twin, if it is to have one, or says why that can't be done. */
-    private Optional<String> confirm(RunRecord run, Tagged own, Pool ofTwins, Ledger ledger) {
+    private Optional<String> confirm(RunRecord run, Tagged own, Function<RunRecord, Pool> poolOf, Ledger ledger) {
         if (own.confirmation() == null) {
             return Optional.empty();
         }
@@ -245,7 +264,7 @@ final class Coordinators {
                             loop.nanoTime())
                     .ifPresent(why -> stop(run, why));
         }
-        return ofTwins.live().isEmpty()
+        return poolOf.apply(twin).live().isEmpty()
                 ? Optional.of("it saves nothing until its twin, run " + twin.id()
                         + ", has a live node that was started with --twin")
                 : Optional.empty();
@@ -341,14 +360,6 @@ final class Coordinators {
                             "the report of the objects that halted or were left waiting is too large for the leader's"
                                     + " heap; its saved results stand, and `idem reference` gives the report"));
         }
-    }
-
-    /** Builds that differ never connect, so this takes a restart of the whole cluster. */
-    private void stopForeign(RunRecord run) {
-        stop(
-                run,
-                "it was begun by " + run.origin().build() + ", and the cluster now runs " + Build.describe()
-                        + "; its saved results stand, but submit it again for the rest");
     }
 
     private void stop(RunRecord run, String why) {

@@ -51,6 +51,7 @@ public final class Leadership implements BlobCatalogue {
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
     private final RunQueue queue;
+    private final RunRewirer rewirer;
     private final RunHandler runs;
     private final DeletionHandler deletions;
     private final DrainAudit audit;
@@ -100,8 +101,11 @@ public final class Leadership implements BlobCatalogue {
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
         var indexes = new VoterIndexes(seats, calls);
+        var buildCalls = new BuildCalls(term, calls);
+        this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
+        var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
-                term, clock, seats, indexes, queue, coordinators, replicationCheck, confirmations, ports);
+                term, clock, seats, indexes, queue, coordinators, rewirer, replicationCheck, confirmations, planCheck);
         this.deletions = new DeletionHandler(term, indexes);
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
@@ -131,6 +135,7 @@ public final class Leadership implements BlobCatalogue {
         confirmations.tick(ledger);
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
+            rewirer.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis());
         }
         runs.tick(ledger);

@@ -246,6 +246,7 @@ final class Registrar {
                 identities,
                 serials,
                 tags,
+                buildsOf(ledger),
                 ledger.lastRun(),
                 term.voter().applied(),
                 ledger.roster().lineage().latest(LEADERS_NAMED));
@@ -268,8 +269,13 @@ final class Registrar {
         return tags;
     }
 
+    private static Map<Long, String> buildsOf(Ledger ledger) {
+        Map<Long, String> builds = new TreeMap<>();
+        hosted(ledger).forEach(run -> builds.put(run.id(), run.origin().buildId()));
+        return builds;
+    }
+
     private static Stream<RunRecord> hosted(Ledger ledger) {
-        return ledger.running().stream()
-                .filter(run -> run.isAdmitted() && run.origin().isOfThisBuild());
+        return ledger.running().stream().filter(RunRecord::isAdmitted);
     }
 }

@@ -38,6 +38,7 @@ final class RunHandler {
     private final VoterIndexes indexes;
     private final RunQueue queue;
     private final Coordinators coordinators;
+    private final RunRewirer rewirer;
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
     private final PlanCheck planCheck;
@@ -53,11 +54,13 @@ final class RunHandler {
             VoterIndexes indexes,
             RunQueue queue,
             Coordinators coordinators,
+            RunRewirer rewirer,
             ReplicationCheck replicationCheck,
             SaveConfirmer confirmations,
-            RunPorts ports) {
+            PlanCheck planCheck) {
         this.confirmations = confirmations;
-        this.planCheck = new PlanCheck(term, replicationCheck, ports);
+        this.planCheck = planCheck;
+        this.rewirer = rewirer;
         this.replicationCheck = replicationCheck;
         this.term = term;
         this.clock = clock;
@@ -84,19 +87,16 @@ final class RunHandler {
         List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
                 .filter(Origin::isKnown)
                 .toList();
-        if (wouldRun(submit) && !planCheck.hasPassed(submit.state())) {
+        String build = submit.origin().buildId();
+        if (submit.state().phase() == Phase.RUNNING && !planCheck.hasPassed(build, submit.state())) {
             return planCheck
-                    .vet(submit.state(), blobs)
+                    .vet(build, submit.state(), blobs)
                     .thenCompose(refusal ->
                             refusal.map(CompletableFuture::completedFuture).orElseGet(afresh))
                     .exceptionallyCompose(RunHandler::explain);
         }
         submissions.values().removeIf(CompletableFuture::isDone);
         return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
-    }
-
-    private static boolean wouldRun(Request.Submit submit) {
-        return submit.state().phase() == Phase.RUNNING && submit.origin().isOfThisBuild();
     }
 
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
@@ -124,7 +124,7 @@ final class RunHandler {
             return new Reply.KeyTaken("the key " + asked.booking().key() + " belongs to run " + run.id()
                     + ", which was submitted without --confirm; give this run a key of its own");
         }
-        boolean sameCode = known.codeSha256().equals(asked.codeSha256());
+        boolean sameCode = known.hasProgramOf(asked);
         boolean sameInput = known.inputs().sha256().equals(asked.inputs().sha256());
         return run.identity().equals(submit.identity()) || (sameCode && sameInput)
                 ? new Reply.Submitted(run.id())
@@ -185,7 +185,7 @@ final class RunHandler {
                 state.course().rollbacks(),
                 state.committedEpoch(),
                 run.isAdmitted() ? coordinators.progress(run.id()) : Progress.NONE,
-                run.isAdmitted() ? coordinators.holdup(run.id()) : "",
+                run.isAdmitted() ? rewirer.holdup(run).orElseGet(() -> coordinators.holdup(run.id())) : "",
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
                 IntStream.range(0, state.course().shards().size())

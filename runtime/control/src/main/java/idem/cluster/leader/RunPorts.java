@@ -13,6 +13,9 @@ public interface RunPorts {
     /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
     Optional<Ports> forRun(long tag);
 
+    /** Returns this node's {@link idem.cluster.ledger.NodeIdentity#build}. */
+    String build();
+
     /** Fetches a plan and what it was made from, and has the check say why it must not run, if so. It completes on any thread. */
     CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals);
 }

@@ -100,9 +100,8 @@ final class RunQueue {
             return;
         }
         seenVersion = ledger.version();
-        List<RunRecord> runs = ledger.running().stream()
-                .filter(run -> run.origin().isOfThisBuild() && !run.isTwin())
-                .toList();
+        List<RunRecord> runs =
+                ledger.running().stream().filter(run -> !run.isTwin()).toList();
         Set<Long> admittedBefore = admittedTags;
         admittedTags =
                 runs.stream().filter(RunRecord::isAdmitted).map(RunRecord::tag).collect(Collectors.toSet());

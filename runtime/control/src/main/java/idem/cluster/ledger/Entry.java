@@ -149,6 +149,13 @@ public sealed interface Entry {
     @Tag(40)
     record Reissue(@Tag(1) List<QueueTicket.Change> changes) implements Entry {}
 
+    /** Starts a run again on another build, if it still has so many {@link Origin#earlierBuilds}. */
+    @Tag(41)
+    record Rewire(
+            @Tag(1) long run,
+            @Tag(2) int earlierBuilds,
+            @Tag(3) Rewiring rewiring) implements Entry {}
+
     /** Deletes a run with its twin, unless {@link Deletions#objectionTo} objects. */
     @Tag(30)
     record Delete(@Tag(1) String identity) implements Entry {}

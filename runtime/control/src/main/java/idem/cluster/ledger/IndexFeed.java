@@ -73,13 +73,14 @@ public final class IndexFeed {
             return new IndexUpdate(continues ? withoutOrigin(part) : part, from, positionAt(from.results() + count));
         }
 
-        /** Indexes have stored digests that begin from a seed, which each result multiplies twice by the factor. A hold changes the seed, and so is sent. */
+        /** Indexes have stored digests that begin from a seed, which each result multiplies twice by the factor. A hold or another build changes the seed, and so is sent. */
         private Position positionAt(int count) {
             int seed = Objects.hash(
                             whole.number(),
                             whole.origin() == null,
                             Math.min(count, whole.confirmed().size()))
-                    + Long.hashCode(whole.lifecycle().holdChangedAtMs());
+                    + Long.hashCode(whole.lifecycle().holdChangedAtMs())
+                    + run.origin().earlierBuilds().size();
             int growth = BigInteger.valueOf(FACTOR)
                     .modPow(BigInteger.valueOf(2L * count), INTS)
                     .intValue();

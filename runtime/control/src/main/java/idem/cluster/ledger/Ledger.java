@@ -91,6 +91,7 @@ public record Ledger(
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
             case Entry.Reissue reissue -> reissue(reissue.changes());
+            case Entry.Rewire rewire -> rewire(rewire);
             case Entry.Delete delete -> with(roster).deleting(runWithIdentity(delete.identity()).stream());
             case Entry.AddTombstones added -> with(roster).without(added.tombstones());
             case Entry.Hold hold ->
@@ -290,7 +291,10 @@ public record Ledger(
                 : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
     }
 
-    /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */
+    /**
+     * A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. One that has
+     * changed builds has left the queue, whatever an old log says, and that log's plan is not for its build.
+     */
     private Ledger restore(RunListing found, @Nullable RunState queued) {
         if (deletions.tombstones().cover(found)) {
             return with(roster);
@@ -299,7 +303,9 @@ public record Ledger(
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         return with(runWithIdentity(found.identity())
                 .map(known -> known.with(found.lifecycle()).completedBy(found))
-                .orElseGet(() -> queued == null || found.origin() == null
+                .orElseGet(() -> queued == null
+                                || found.origin() == null
+                                || !found.origin().earlierBuilds().isEmpty()
                         ? RunRecord.restored(number, found)
                         : RunRecord.submitted(number, new Entry.Submit(found.identity(), found.origin(), queued), false)
                                 .with(found.lifecycle())));
@@ -311,6 +317,13 @@ public record Ledger(
             return with(roster);
         }
         return advancedTo(run.after(advance.command()));
+    }
+
+    private Ledger rewire(Entry.Rewire rewire) {
+        return run(rewire.run())
+                .filter(run -> run.isAdmitted() && run.origin().earlierBuilds().size() == rewire.earlierBuilds())
+                .map(run -> with(run.after(rewire.rewiring())).withoutUnwantedMoves(this))
+                .orElseGet(() -> with(roster));
     }
 
     private Ledger take(Entry.Import change) {

@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Build;
 import idem.verifier.stored.Tag;
 
 /**
@@ -11,6 +12,7 @@ import idem.verifier.stored.Tag;
  * @param worker whether it never votes, and holds only what can be computed again; any other node is a server
  * @param zone names the machines that may all be lost with it, or is empty
  * @param twin whether it runs the twins of runs, and nothing else; it then has no optimizing compiler
+ * @param build its {@link Build#id}; it computes only for the runs that are pinned to that
  */
 public record NodeIdentity(
         @Tag(1) long life,
@@ -20,11 +22,12 @@ public record NodeIdentity(
         @Tag(5) int cores,
         @Tag(6) boolean worker,
         @Tag(7) String zone,
-        @Tag(60) boolean twin) {
-    /** Describes a node that runs ordinary runs. */
+        @Tag(60) boolean twin,
+        @Tag(40) String build) {
+    /** Describes a node of this build that runs ordinary runs. */
     public NodeIdentity(
             long life, String folder, Address address, String machine, int cores, boolean worker, String zone) {
-        this(life, folder, address, machine, cores, worker, zone, false);
+        this(life, folder, address, machine, cores, worker, zone, false, Build.id());
     }
 
     /** Describes a server that names no zone. */

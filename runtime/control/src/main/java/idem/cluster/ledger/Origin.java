@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param inputs an encoded {@link InputHashes}, which has no bound and so stays out of the log
  * @param build the only one that may run it, as {@link idem.cluster.transport.Build#describe} puts it
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
+ * @param earlierBuilds those that it has been pinned to before, in order
  */
 public record Origin(
         @Tag(1) String name,
@@ -28,7 +29,15 @@ public record Origin(
         @Tag(5) String jdk,
         @Tag(6) String build,
         @Tag(7) long submittedAtMillis,
-        @Tag(20) RunOptions booking) {
+        @Tag(20) RunOptions booking,
+        @Tag(40) List<EarlierBuild> earlierBuilds) {
+
+    /** A build on which the run could not go on, and how many {@code results} it had saved by then. */
+    public record EarlierBuild(
+            @Tag(1) String build,
+            @Tag(2) String codeSha256,
+            @Tag(3) int results) {}
+
     private static final BlobRef NO_BLOB = new BlobRef("0".repeat(64), 0, List.of());
 
     /** Of a run that a recovery knows only by its results. */
@@ -48,6 +57,18 @@ public record Origin(
             String build,
             long submittedAtMillis) {
         this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, RunOptions.NONE);
+    }
+
+    public Origin(
+            String name,
+            BlobRef jar,
+            String codeSha256,
+            BlobRef inputs,
+            String jdk,
+            String build,
+            long submittedAtMillis,
+            RunOptions booking) {
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, List.of());
     }
 
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
@@ -75,13 +96,41 @@ public record Origin(
         return !blob.sha256().equals(NO_BLOB.sha256());
     }
 
-    /** Says whether this build can carry the run on. If not, no node loads it, and the leader fails it. */
-    public boolean isOfThisBuild() {
-        return build.equals(Build.describe());
+    /** Returns the {@link NodeIdentity#build} of the nodes that may run it. */
+    public String buildId() {
+        return Build.idOf(build);
+    }
+
+    /** Says whether a submission is of this program. Each build rewrites classes in its own way, so between builds only the jars can tell. */
+    public boolean hasProgramOf(Origin submitted) {
+        return Stream.concat(Stream.of(asEarlierBuild(0)), earlierBuilds.stream())
+                .filter(known -> known.build.equals(submitted.build))
+                .findFirst()
+                .map(known -> known.codeSha256.equals(submitted.codeSha256))
+                .orElseGet(() -> name.equals(submitted.name) && jar.sha256().equals(submitted.jar.sha256()));
     }
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {
         return new Origin(
-                name, change.apply(jar), codeSha256, change.apply(inputs), jdk, build, submittedAtMillis, booking);
+                name,
+                change.apply(jar),
+                codeSha256,
+                change.apply(inputs),
+                jdk,
+                build,
+                submittedAtMillis,
+                booking,
+                earlierBuilds);
+    }
+
+    Origin after(Rewiring next, int savedResults) {
+        List<EarlierBuild> earlier = Stream.concat(earlierBuilds.stream(), Stream.of(asEarlierBuild(savedResults)))
+                .toList();
+        return new Origin(
+                name, jar, next.codeSha256(), inputs, next.jdk(), next.build(), submittedAtMillis, booking, earlier);
+    }
+
+    private EarlierBuild asEarlierBuild(int savedResults) {
+        return new EarlierBuild(build, codeSha256, savedResults);
     }
 }

@@ -111,7 +111,8 @@ public record RunListing(
                 parts.stream()
                         .map(RunListing::origin)
                         .filter(Objects::nonNull)
-                        .findFirst()
+                        .max(Comparator.comparingInt(
+                                known -> known.earlierBuilds().size()))
                         .orElse(null),
                 stop,
                 confirmed,

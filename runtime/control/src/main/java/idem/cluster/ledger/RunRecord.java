@@ -113,7 +113,7 @@ public record RunRecord(
 
     /** Returns how packets name its present attempt. */
     public long tag() {
-        return RunTag.of(id, identity, ticket.attempt());
+        return RunTag.of(id, identity, ticket.attempt() + origin.earlierBuilds().size());
     }
 
     public RunListing listing() {
@@ -155,7 +155,7 @@ public record RunRecord(
     }
 
     RunRecord after(RunCommand command) {
-        RunState next = coordinatedState().apply(command);
+        RunState next = namingBuildsIfFailed(coordinatedState().apply(command));
         if (!isTwin()) {
             return with(next);
         }
@@ -172,6 +172,20 @@ public record RunRecord(
                 recomputing,
                 ticket,
                 goesOn ? next.results() : List.of(),
+                lifecycle);
+    }
+
+    RunRecord after(Rewiring next) {
+        return new RunRecord(
+                id,
+                identity,
+                origin.after(next, state.results().size()),
+                state.rewired(next.plan(), next.packs(), next.shards(), next.line()),
+                cutShort,
+                unconfirmed,
+                recomputing,
+                ticket,
+                claims,
                 lifecycle);
     }
 
@@ -228,6 +242,15 @@ public record RunRecord(
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
         return merged.with(state.stoppedAs(merged.state));
+    }
+
+    private RunState namingBuildsIfFailed(RunState next) {
+        if (origin.earlierBuilds().isEmpty() || next.phase() != Phase.FAILED) {
+            return next;
+        }
+        String why = "it had run on " + origin.earlierBuilds().getLast().build() + ", and was started again on "
+                + origin.build() + ", which may behave otherwise: " + next.error();
+        return next.stoppedAs(RunState.stopped(next.phase(), next.results(), next.outcome(), why));
     }
 
     private static boolean lacksBytes(RunState state) {

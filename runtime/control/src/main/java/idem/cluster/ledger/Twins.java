@@ -27,7 +27,7 @@ public final class Twins {
         if (run == null || !run.origin().checks().confirm()) {
             return Optional.of("only a run that was submitted with --confirm can have a twin");
         }
-        return run.origin().codeSha256().equals(twin.codeSha256())
+        return run.origin().hasProgramOf(twin)
                         && run.origin().inputs().sha256().equals(twin.inputs().sha256())
                 ? Optional.empty()
                 : Optional.of("run " + run.id() + " has another program or input than this twin; give both the same");

@@ -141,7 +141,11 @@ public final class Calls {
                     Request.Allowance _,
                     Request.Identify _ -> Service.MEMBERSHIP;
             case Request.Locate _, Request.UpdateIndex _, Request.Weigh _ -> Service.LOOKUPS;
-            case Request.ForLeader _, Request.ForMachine _, Request.FoundGroup _, Request.SyncIndex _ -> Service.CLIENT;
+            case Request.ForLeader _,
+                    Request.ForMachine _,
+                    Request.ForBuild _,
+                    Request.FoundGroup _,
+                    Request.SyncIndex _ -> Service.CLIENT;
         };
     }
 }

@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
@@ -103,6 +104,8 @@ public sealed interface Reply {
     record Inventory(Whereabouts node, DiskContents contents) implements Reply {}
 
     record Weighed(Load load) implements Reply {}
+
+    record Rewired(Rewiring rewiring) implements Reply {}
 
     /** The submission's key belongs to a run of another program or input. */
     record KeyTaken(String why) implements Admission {}

@@ -10,6 +10,7 @@ import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.RunSerial;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
 import idem.verifier.logs.LogMessage;
 import java.util.List;
@@ -91,6 +92,23 @@ public sealed interface Request {
 
     /** Has a node sync to its index what the ledger has just committed. */
     record SyncIndex(List<RunListing> runs, Tombstones tombstones) implements Request {}
+
+    /** Work that only a node of a certain build can do for the leader. It is answered with {@link Reply.NotYet} until it is done. */
+    sealed interface ForBuild extends Request {
+        /** Returns the {@link NodeIdentity#build} that it takes. */
+        String build();
+    }
+
+    /** Asks for the {@link idem.engine.plan.SecondCheck} of a plan, which ends in {@link Reply.Done} or {@link Reply.Refused}. */
+    record CheckPlan(String build, BlobRef plan, BlobRef originals) implements ForBuild {}
+
+    /**
+     * Has a program checked and wired anew, for so many nodes and cores. That ends in {@link Reply.Rewired} or {@link Reply.Refused}.
+     *
+     * @param files the first of {@link RunState#wiringInput}
+     */
+    record Rewire(String build, BlobRef originals, BlobRef files, boolean isAudited, int nodes, int cores)
+            implements ForBuild {}
 
     /** A request about a node's process or its files, which no protocol of the cluster depends on. */
     sealed interface ForMachine extends Request {}

@@ -19,6 +19,7 @@ import java.util.Map;
  * @param identities of those runs, and of the queued ones whose checkpoints must be kept
  * @param serials of the same runs
  * @param tags of the runs that are to have hosts; see {@link idem.cluster.transport.RunTag}
+ * @param builds the {@link idem.cluster.ledger.Origin#buildId} of each of those
  * @param lastRun the highest number that a run has had
  * @param applied a position in the log that has been committed
  * @param lineage the latest of the leaders that wrote the ledger
@@ -33,6 +34,7 @@ public record View(
         Map<Long, String> identities,
         Map<Long, RunSerial> serials,
         Map<Long, Long> tags,
+        Map<Long, String> builds,
         long lastRun,
         LogPosition applied,
         LeaderHistory lineage) {
@@ -72,6 +74,18 @@ public record View(
                 .filter(node -> node.changedAt() > version || erasedAt > version)
                 .toList();
         return new View(
-                stamp, version, news, erasedAt, voters, plans, identities, serials, tags, lastRun, applied, lineage);
+                stamp,
+                version,
+                news,
+                erasedAt,
+                voters,
+                plans,
+                identities,
+                serials,
+                tags,
+                builds,
+                lastRun,
+                applied,
+                lineage);
     }
 }

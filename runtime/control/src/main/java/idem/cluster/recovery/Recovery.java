@@ -84,7 +84,7 @@ public final class Recovery implements AutoCloseable {
         this.transport = transport;
         this.calls = new Calls(transport);
         this.survivors = Survivors.find(calls, nodes, _ -> true, QueuedRuns.NONE);
-        ConnectivityCheck.requireThisBuild(transport, survivors.silent());
+        ConnectivityCheck.requireThisProtocol(transport, survivors.silent());
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");

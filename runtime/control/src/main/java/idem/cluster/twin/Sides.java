@@ -1,6 +1,7 @@
 package idem.cluster.twin;
 
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
 import java.util.Collection;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,6 +21,11 @@ public final class Sides {
 
     public boolean runsOrdinaryRuns(NodeRecord node) {
         return !node.who().twin();
+    }
+
+    /** Says whether a node is on a run's side, whatever its build. */
+    public boolean isOnSideOf(RunRecord run, NodeRecord node) {
+        return run.isTwin() ? runsTwins(node) : runsOrdinaryRuns(node);
     }
 
     public boolean runsTwins(NodeRecord node) {

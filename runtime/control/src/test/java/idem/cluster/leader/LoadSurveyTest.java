@@ -33,6 +33,6 @@ class LoadSurveyTest {
 
     private static Entry join(int number, boolean twin) {
         String name = "host" + number;
-        return new Entry.Join(new NodeIdentity(number, name, new Address(name, 7700), name, 1, false, "", twin));
+        return new Entry.Join(new NodeIdentity(number, name, new Address(name, 7700), name, 1, false, "", twin, ""));
     }
 }

@@ -17,10 +17,11 @@ import org.junit.jupiter.api.Test;
 
 class OtherBuildTest {
     @Test
-    void aRecoveryDoesNotTakeANodeOfAnotherBuildForLost() throws Exception {
+    void aRecoveryDoesNotTakeANodeOfAnotherProtocolForLost() throws Exception {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
         Hello ours = Hello.of(config, Lane.BULK, new Peer(null, 1));
-        Hello theirs = new Hello(ours.cluster(), ours.jdk(), "0.0.1", Lane.BULK, ours.peer(), ours.era());
+        Hello theirs = new Hello(
+                ours.cluster(), ours.jdk(), "9.0.1", Protocol.VERSION + 1, Lane.BULK, ours.peer(), ours.era(), false);
         byte[] objection =
                 bytesOf(Frame.ofHandshake(Frame.Kind.TURNED_AWAY, Objects.requireNonNull(theirs.objectionTo(ours))));
         try (var node = new ServerSocket(config.founders().getFirst().port(), 8, InetAddress.getLoopbackAddress())) {

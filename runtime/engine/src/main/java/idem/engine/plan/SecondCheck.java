@@ -37,7 +37,7 @@ public final class SecondCheck {
     /** Does the same, and asks for the plan only once all else is done, so that the wiring may still be making it. */
     public static Optional<String> objectionTo(Supplier<byte[]> encodedPlan, byte[] originals) {
         try {
-            CheckedClasses code = Verifier.checkCode(ORIGINALS.decode(Deflation.inflate(originals)));
+            CheckedClasses code = Verifier.checkCode(decode(originals));
             Map<String, byte[]> runnable = Submission.runnableClasses(code.suspendable(), code.loader());
             Plan plan = Plan.decode(encodedPlan.get());
             return difference(code.classes(), plan.checked())
@@ -45,15 +45,24 @@ public final class SecondCheck {
                     .map(name -> "its class " + name + " is not what the check makes of the program")
                     .or(() -> sharedResult(plan));
         } catch (RefusedException refused) {
-            Refusal first = refused.refusals().getFirst();
-            return Optional.of(first.code().label() + " at " + first.location() + ": " + first.problem());
+            return Optional.of(describe(refused));
         } catch (BadProgramException | MalformedException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
+    /** Puts the first of the refusals in a line. */
+    public static String describe(RefusedException refused) {
+        Refusal first = refused.refusals().getFirst();
+        return first.code().label() + " at " + first.location() + ": " + first.problem();
+    }
+
     public static byte[] encode(Originals originals) {
         return Deflation.deflate(ORIGINALS.encode(originals));
+    }
+
+    public static Originals decode(byte[] originals) {
+        return ORIGINALS.decode(Deflation.inflate(originals));
     }
 
     private static Optional<String> difference(Map<String, byte[]> made, Map<String, byte[]> sent) {

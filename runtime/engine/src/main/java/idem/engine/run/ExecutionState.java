@@ -149,6 +149,11 @@ public record ExecutionState(
         return with(next, fallbacks).nextEpoch(List.of(), 0);
     }
 
+    /** Goes back to the beginning, in so many unplaced shards. The epochs count on, which fences off all that came before. */
+    ExecutionState restarted(int count) {
+        return rolledBack(true).with(unplaced(count).shards, List.of()).nextEpoch(List.of(), 0);
+    }
+
     ExecutionState withoutShards() {
         return with(List.of(), List.of());
     }

@@ -26,6 +26,7 @@ import org.pcollections.PMap;
  * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
  * @param openChunks the chunks of results that are not yet saved, by their hashes
  * @param input the chunks of the files that its objects read; they stay for a while once it has stopped, for later runs
+ * @param wiringInput what another build needs to wire it again: a list of the input's files, and then the chunks of those that only the wiring read; they are dropped when the run stops
  */
 public record RunState(
         @Tag(1) Phase phase,
@@ -38,7 +39,8 @@ public record RunState(
         @Tag(8) @Nullable BlobRef outcome,
         @Tag(9) String error,
         @Tag(10) Map<String, BlobRef> openChunks,
-        @Tag(11) List<BlobRef> input) {
+        @Tag(11) List<BlobRef> input,
+        @Tag(12) List<BlobRef> wiringInput) {
 
     /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
@@ -61,19 +63,44 @@ public record RunState(
                 null,
                 "",
                 Map.of(),
+                List.of(),
                 List.of());
     }
 
     public RunState along(PlacementOrder firstLine) {
-        return new RunState(phase, plan, packs, firstLine, course, results, trace, outcome, error, openChunks, input);
+        return new RunState(
+                phase, plan, packs, firstLine, course, results, trace, outcome, error, openChunks, input, wiringInput);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
-        return new RunState(phase, plan, packs, line, course, results, nextTrace, outcome, error, openChunks, input);
+        return new RunState(
+                phase, plan, packs, line, course, results, nextTrace, outcome, error, openChunks, input, wiringInput);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
-        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, openChunks, chunks);
+        return new RunState(
+                phase, plan, packs, line, course, results, trace, outcome, error, openChunks, chunks, wiringInput);
+    }
+
+    public RunState withWiringInput(List<BlobRef> blobs) {
+        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, openChunks, input, blobs);
+    }
+
+    /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
+    public RunState rewired(BlobRef nextPlan, List<BlobRef> nextPacks, int shards, PlacementOrder nextLine) {
+        return new RunState(
+                phase,
+                nextPlan,
+                nextPacks,
+                nextLine,
+                course.restarted(shards),
+                results,
+                trace,
+                outcome,
+                error,
+                Map.of(),
+                input,
+                wiringInput);
     }
 
     public RunState withResults(List<SavedResult> nextResults) {
@@ -102,7 +129,8 @@ public record RunState(
                 outcome == null ? null : change.apply(outcome),
                 error,
                 open,
-                input.stream().map(change).toList());
+                input.stream().map(change).toList(),
+                wiringInput.stream().map(change).toList());
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -128,6 +156,7 @@ public record RunState(
                 outcome,
                 error,
                 Map.of(),
+                List.of(),
                 List.of());
     }
 
@@ -172,6 +201,7 @@ public record RunState(
         if (phase == Phase.RUNNING) {
             blobs.add(plan);
             blobs.addAll(packs);
+            blobs.addAll(wiringInput);
             blobs.addAll(openChunks.values());
         }
         blobs.addAll(input);
@@ -224,12 +254,23 @@ public record RunState(
                     chunk.sha256(), open.getOrDefault(chunk.sha256(), chunk).alsoOn(chunk.holders()));
         }
         open = open.minusAll(removed.stream().map(BlobRef::sha256).toList());
-        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, open, input);
+        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, open, input, wiringInput);
     }
 
     private RunState with(ExecutionState nextCourse, List<SavedResult> nextResults) {
         return new RunState(
-                phase, plan, packs, line, nextCourse, nextResults, trace, outcome, error, openChunks, input);
+                phase,
+                plan,
+                packs,
+                line,
+                nextCourse,
+                nextResults,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                wiringInput);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -244,6 +285,7 @@ public record RunState(
                 finalOutcome,
                 why,
                 Map.of(),
-                input);
+                input,
+                List.of());
     }
 }

@@ -67,7 +67,7 @@ public enum WaitKind {
         };
     }
 
-    @SuppressWarnings("EnumOrdinal") // Nodes of different builds never meet.
+    @SuppressWarnings("EnumOrdinal") // Only the hosts of one run, which have one build, read it.
     int code() {
         return ordinal();
     }

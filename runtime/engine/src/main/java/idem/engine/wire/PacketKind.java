@@ -42,7 +42,7 @@ public enum PacketKind {
                 .array();
     }
 
-    @SuppressWarnings("EnumOrdinal") // Nodes of different builds never meet.
+    @SuppressWarnings("EnumOrdinal") // The order is part of the protocol.
     public int code() {
         return ordinal();
     }

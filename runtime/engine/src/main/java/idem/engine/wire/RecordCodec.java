@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * An element, key, value or untagged component of reference type starts with a byte: 0 if it is null, and otherwise 1.
  *
- * <p>Messages need no tags, since only equal builds meet. Whatever another build may read must have them throughout. A
+ * <p>Messages need no tags, since only builds of one protocol meet. Whatever is stored must have them throughout. A
  * tagged field is left out if it is zero, empty or null, and so a tagged string, array or collection can't be null. A
  * field that the reader does not know is refused rather than skipped, so that no build silently drops a later one's data.
  */

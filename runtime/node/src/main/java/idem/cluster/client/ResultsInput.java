@@ -2,31 +2,27 @@ package idem.cluster.client;
 
 import idem.api.InvalidInputException;
 import idem.cluster.input.ChunkedFile;
+import idem.cluster.input.FetchedChunks;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.UnreadableInputError;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** An input with a run's results among its files. They stay in the cluster, and only what the wiring reads is fetched. */
 public final class ResultsInput implements RandomAccessInput {
-    private static final int CHUNKS_KEPT = 4;
-
-    private final ClusterClient client;
+    private final FetchedChunks fetched;
     private final RandomAccessInput others;
     private final Map<String, FileContent> results = new TreeMap<>();
     private final List<String> files;
-    private final SequencedMap<BlobRef, byte[]> recent = new LinkedHashMap<>();
 
     /** Throws {@link InvalidInputException} if a result has the name of one of the {@code others}. */
     public ResultsInput(ClusterClient client, List<SavedResult> saved, RandomAccessInput others) {
-        this.client = client;
+        fetched = new FetchedChunks(client::fetch);
         this.others = others;
         saved.forEach(result -> results.put(result.name(), contentOf(result)));
         for (String file : others.files()) {
@@ -55,19 +51,10 @@ public final class ResultsInput implements RandomAccessInput {
         List<BlobRef> chunks = result.chunks();
         return new ChunkedFile(result.content().sha256(), chunks, (chunk, position, into, offset, length) -> {
             try {
-                System.arraycopy(fetch(chunks.get(chunk)), (int) position, into, offset, length);
+                fetched.read(chunks.get(chunk), position, into, offset, length);
             } catch (ClusterException e) {
                 throw new UnreadableInputError(result.name(), String.valueOf(e.getMessage()));
             }
         });
-    }
-
-    private synchronized byte[] fetch(BlobRef chunk) {
-        byte[] bytes = recent.computeIfAbsent(chunk, client::fetch);
-        recent.putLast(chunk, bytes);
-        if (recent.size() > CHUNKS_KEPT) {
-            recent.pollFirstEntry();
-        }
-        return bytes;
     }
 }

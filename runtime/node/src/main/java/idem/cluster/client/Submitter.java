@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.Builds;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunOptions;
@@ -68,6 +69,9 @@ final class Submitter {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
+        Builds.objectionTo(Build.id(), cluster.nodes()).ifPresent(why -> {
+            throw new ClusterException(why);
+        });
         int[] cores = coresByNode(cluster);
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
@@ -106,19 +110,28 @@ final class Submitter {
             Supplier<InputHashes> inputHashes,
             Uploads uploads,
             BiFunction<BlobRef, BlobRef, Origin> originOf) {
+        var wiring = new WiringUpload(program);
+        uploads.input().add(wiring.asInput());
         uploads.start(jar);
         Submission submission;
         List<byte[]> contents;
         List<BlobRef> stored;
         try {
             submission = Submission.of(
-                    program, cores.length, IntStream.of(cores).sum(), uploads::start, () -> awaitInput(uploads));
+                    program,
+                    cores.length,
+                    IntStream.of(cores).sum(),
+                    uploads::start,
+                    () -> WiringUpload.handedOver(awaitInput(uploads)));
             submission = isAudited ? submission.audited() : submission;
             uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
             uploads.start(hashes);
-            contents = Stream.concat(Stream.of(jar, hashes, submission.plan()), submission.packsAndOriginals().stream())
+            byte[] files = wiring.list(uploads.input().chunksByFile());
+            uploads.start(files);
+            contents = Stream.concat(
+                            Stream.of(jar, hashes, files, submission.plan()), submission.packsAndOriginals().stream())
                     .toList();
             stored = await(uploads, contents);
         } catch (ClusterException e) {
@@ -126,9 +139,10 @@ final class Submitter {
         }
         for (int attempt = 1; ; attempt++) {
             Origin origin = originOf.apply(stored.get(0), stored.get(1));
-            RunState state = RunState.submitted(stored.get(2), stored.subList(3, stored.size()), submission.shards())
-                    .along(submission.line())
-                    .withInput(uploads.input().stored());
+            RunState planned = RunState.submitted(stored.get(3), stored.subList(4, stored.size()), submission.shards())
+                    .along(submission.line());
+            RunState state =
+                    WiringUpload.naming(planned, stored.get(2), uploads.input().chunksByFile());
             switch (record(new Request.Submit(identity.toString(), origin, state))) {
                 case Reply.Submitted submitted -> {
                     return submitted.run();
@@ -163,7 +177,7 @@ final class Submitter {
     /** Takes the nodes that are yet to come to be like the largest that is live. */
     private int[] coresByNode(ClusterStatus cluster) {
         int[] live = cluster.live().stream()
-                .filter(node -> !node.draining())
+                .filter(node -> !node.draining() && node.who().build().equals(Build.id()))
                 .mapToInt(node -> node.who().cores())
                 .toArray();
         int largest = IntStream.of(live).max().orElse(1);

@@ -59,9 +59,7 @@ final class CheckProcess {
     }
 
     public static void main(String[] arguments) throws IOException {
-        var _ = ProcessHandle.current()
-                .parent()
-                .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
+        endWithParent();
         var in = new DataInputStream(System.in);
         if (List.of(arguments).contains(REHEARSE)) {
             rehearse(in);
@@ -75,6 +73,12 @@ final class CheckProcess {
         System.out.write(objection.orElse("").getBytes(UTF_8));
         System.out.flush();
         System.exit(objection.isPresent() ? OBJECTS : 0);
+    }
+
+    static void endWithParent() {
+        var _ = ProcessHandle.current()
+                .parent()
+                .map(node -> node.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
     }
 
     /** Most of a new process's check goes on loading and compiling the check itself. So it practises until there is code to read. */
@@ -111,17 +115,17 @@ final class CheckProcess {
     }
 
     static Process start() throws IOException {
-        return start(List.of());
+        return start(CheckProcess.class, List.of());
     }
 
     /** Starts one that is not needed yet. */
     static Process startSpare() throws IOException {
-        return start(List.of(REHEARSE));
+        return start(CheckProcess.class, List.of(REHEARSE));
     }
 
-    private static Process start(List<String> arguments) throws IOException {
+    static Process start(Class<?> main, List<String> arguments) throws IOException {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
-        List<String> command = commandOf(CheckProcess.class, heapBytes);
+        List<String> command = commandOf(main, heapBytes);
         command.addAll(arguments);
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)

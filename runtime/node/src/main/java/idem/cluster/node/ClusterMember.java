@@ -16,6 +16,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
@@ -57,6 +58,7 @@ public final class ClusterMember implements AutoCloseable {
     private final ControlLoop control;
     private final Membership membership;
     private final IndexFollower indexFollower;
+    private final BuildJobs jobs;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile int disk = -1;
     private volatile @Nullable BlobStore store;
@@ -82,6 +84,7 @@ public final class ClusterMember implements AutoCloseable {
                 machine::comingPauseMs,
                 events);
         indexFollower = new IndexFollower(machine.index(), calls, loop, machine::deleted);
+        jobs = new BuildJobs(who.build(), loop, request -> begin(request, events));
     }
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
@@ -203,7 +206,24 @@ public final class ClusterMember implements AutoCloseable {
                 membership.announce(announce.leader());
                 yield now(new Reply.Done());
             }
+            case Request.ForBuild asked ->
+                CompletableFuture.completedFuture(asked).thenComposeAsync(jobs::answer, loop);
             case Request.ForMachine asked -> machine.answer(asked);
+        };
+    }
+
+    private CompletableFuture<Reply> begin(Request.ForBuild request, RunPorts ports) {
+        return switch (request) {
+            case Request.CheckPlan asked ->
+                ports.check(asked.plan(), asked.originals())
+                        .thenApply(objection ->
+                                objection.<Reply>map(Reply.Refused::new).orElseGet(Reply.Done::new));
+            case Request.Rewire asked -> {
+                var blobs = new BlobClient(transport, membership.directory());
+                CompletableFuture<Reply> reply = machine.rewire(asked, blobs);
+                var _ = reply.whenComplete((_, _) -> blobs.close());
+                yield reply;
+            }
         };
     }
 
@@ -267,7 +287,7 @@ public final class ClusterMember implements AutoCloseable {
             Hosts old = hosts;
             if (old == null || old.node() != self.node()) {
                 stopHosting();
-                hosts = new Hosts(self.node(), transport, membership, store, machine);
+                hosts = new Hosts(self.node(), who.build(), transport, membership, store, machine);
                 LOG.info("joined as {}", self);
             }
         }
@@ -330,6 +350,11 @@ public final class ClusterMember implements AutoCloseable {
         public void refused(Address peer) {
             seats().died(peer);
             Optional.ofNullable(control.leadership()).ifPresent(leadership -> leadership.refused(peer));
+        }
+
+        @Override
+        public String build() {
+            return who.build();
         }
 
         @Override

@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The runs that a node hosts under one number: every run that has left the queue, whether or not it has shards here. */
+/** The runs that a node hosts under one number: every run of its build that has left the queue, whether or not it has shards here. */
 final class Hosts implements AutoCloseable {
     /** Bounds the packets kept for runs that this node has not heard of yet. */
     private static final long MOST_EARLY_BYTES = 8 << 20;
@@ -44,11 +44,13 @@ final class Hosts implements AutoCloseable {
     private record Tagged(long tag, Hosted hosted) {}
 
     private final int node;
+    private final String build;
     private final Transport transport;
     private final Membership membership;
     private final BlobStore store;
     private final Machine machine;
     private final Map<Long, Tagged> byRun = new ConcurrentHashMap<>();
+    private final ForeignRuns foreign = new ForeignRuns();
     private final List<Early> early = new ArrayList<>();
     private final SequencedSet<Long> stoppedTags = new LinkedHashSet<>();
     private long earlyBytes;
@@ -57,8 +59,9 @@ final class Hosts implements AutoCloseable {
     private int speed;
     private long speedMeasuredNs;
 
-    Hosts(int node, Transport transport, Membership membership, BlobStore store, Machine machine) {
+    Hosts(int node, String build, Transport transport, Membership membership, BlobStore store, Machine machine) {
         this.node = node;
+        this.build = build;
         this.transport = transport;
         this.membership = membership;
         this.store = store;
@@ -110,14 +113,13 @@ final class Hosts implements AutoCloseable {
         view.identities()
                 .forEach((run, identity) -> store.identify(
                         run, identity, Objects.requireNonNull(view.serials().get(run))));
-        view.plans()
-                .forEach((run, plan) -> byRun.computeIfAbsent(
-                        run, _ -> start(Objects.requireNonNull(view.tags().get(run)), plan)));
+        startRunsOf(view);
         List<Early> waiting = List.copyOf(early);
         early.clear();
         earlyBytes = 0;
         for (Early packet : waiting) {
             if (hostOf(packet.label().run()) != null
+                    || foreign.has(packet.label().run())
                     || RunTag.numberIn(packet.label().run()) > view.lastRun()) {
                 receive(packet.label(), packet.packet(), Transit.NONE);
             }
@@ -173,12 +175,15 @@ final class Hosts implements AutoCloseable {
     @Override
     public synchronized void close() {
         List.copyOf(byRun.keySet()).forEach(this::stop);
+        foreign.follow(Set.of(), this::ports);
     }
 
     /** A run's first packets can outrun the news that it has begun. Those of a run that was queued wait for one view. */
     private synchronized void receiveEarly(Label label, byte[] packet) {
         if (hostOf(label.run()) != null) {
             receive(label, packet, Transit.NONE);
+        } else if (foreign.has(label.run())) {
+            foreign.receive(label.run(), packet);
         } else if (!stoppedTags.contains(label.run()) && earlyBytes + packet.length <= MOST_EARLY_BYTES) {
             early.add(new Early(label, packet));
             earlyBytes += packet.length;
@@ -198,6 +203,23 @@ final class Hosts implements AutoCloseable {
         return new RunPorts.Ports(
                 new RunNetwork(tag, node, transport, membership.directory(), membership::lastLeader),
                 store.forRun(RunTag.numberIn(tag)));
+    }
+
+    private void startRunsOf(View view) {
+        Map<Long, BlobRef> foreignPlans = new HashMap<>();
+        view.plans().forEach((run, plan) -> {
+            long tag = Objects.requireNonNull(view.tags().get(run));
+            if (build.equals(view.builds().get(run))) {
+                byRun.computeIfAbsent(run, _ -> start(tag, plan));
+            } else {
+                foreignPlans.put(tag, plan);
+            }
+        });
+        foreign.follow(foreignPlans.keySet(), tag -> {
+            // The nodes below this one in the tree expect it to pass the plan on.
+            store.spread(Objects.requireNonNull(foreignPlans.get(tag)));
+            return ports(tag);
+        });
     }
 
     private Tagged start(long tag, BlobRef plan) {

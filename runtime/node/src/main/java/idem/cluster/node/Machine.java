@@ -5,6 +5,7 @@ import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.engine.host.RunHost;
@@ -59,6 +60,9 @@ public interface Machine {
 
     /** Does the {@link idem.engine.plan.SecondCheck}, without blocking. */
     CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals);
+
+    /** Wires a program anew, without blocking. Cancelling the future ends that. */
+    CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs);
 
     Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
 

@@ -17,11 +17,13 @@ import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.time.ThreadLoop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.LinkListener;
@@ -65,6 +67,7 @@ public final class Node implements AutoCloseable {
 
     private final ProgramCache programs = new ProgramCache();
     private final ReplayProcess replays = new ReplayProcess();
+    private final RewireProcess rewiring = new RewireProcess();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -163,7 +166,8 @@ public final class Node implements AutoCloseable {
                 settings.cores(),
                 settings.worker(),
                 settings.zone(),
-                TwinJvm.isThisOne());
+                TwinJvm.isThisOne(),
+                Build.id());
         Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
@@ -251,6 +255,7 @@ public final class Node implements AutoCloseable {
         warmUp.close();
         checks.close();
         replays.close();
+        rewiring.close();
         watchdog.close();
         transport.close();
         member.close();
@@ -426,6 +431,11 @@ public final class Node implements AutoCloseable {
                         return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
+        }
+
+        @Override
+        public CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs) {
+            return rewiring.start(request, blobs);
         }
 
         @Override

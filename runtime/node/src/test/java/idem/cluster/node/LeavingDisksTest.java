@@ -22,6 +22,7 @@ import idem.cluster.transport.Sha256;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -334,8 +335,9 @@ class LeavingDisksTest {
                     BlobClient blobs = new BlobClient(transport, leaving)) {
                 plan = blobs.putDurable(new byte[] {1}).join();
             }
-            var submit = new Request.Submit(
-                    "late", new Origin("late", plan, "", plan, "", "", 0), RunState.submitted(plan, List.of(), 1));
+            // The plan of a run that has stopped is not checked, so only its copies can keep it out.
+            RunState stopped = RunState.submitted(plan, List.of(), 1).apply(new RunCommand.Cancel());
+            var submit = new Request.Submit("late", new Origin("late", plan, "", plan, "", "", 0), stopped);
 
             for (NodeRecord node : leaving.records()) {
                 cluster.client.drain(node.address(), true);

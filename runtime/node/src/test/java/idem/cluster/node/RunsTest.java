@@ -203,14 +203,14 @@ class RunsTest {
     }
 
     @Test
-    void aRunThatAnotherBuildBeganIsNotCarriedOn() throws IOException {
+    void aRunOfABuildThatNoNodeHasIsRefused() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
             var origin = new Origin("old", nothing, "", nothing, "", "Idem 0.0.1", 0);
-            cluster.ask(new Request.Submit("old", origin, RunState.submitted(nothing, List.of(), 1)));
-            RunStatus status = cluster.client.await(1, _ -> {}, _ -> {});
-            assertThat(status.phase()).isEqualTo(Phase.FAILED);
-            assertThat(status.error()).contains("begun by Idem 0.0.1", Build.describe());
+            Reply reply = cluster.ask(new Request.Submit("old", origin, RunState.submitted(nothing, List.of(), 1)));
+            assertThat(((Reply.Refused) reply).why())
+                    .contains("no node has this client's build, Idem 0.0.1", Build.id());
+            assertThat(cluster.client.status().runs()).isEmpty();
         }
     }
 

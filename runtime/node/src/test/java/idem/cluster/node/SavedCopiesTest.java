@@ -153,6 +153,7 @@ class SavedCopiesTest {
                 null,
                 "",
                 Map.of(),
+                List.of(),
                 List.of());
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);

@@ -2,26 +2,13 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.wire.RecordCodec;
+import idem.cluster.input.WiringFiles;
 import idem.verifier.outcome.Outcome;
-import idem.verifier.stored.Tag;
+import idem.verifier.program.Originals;
 import java.io.IOException;
-import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Field;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,19 +23,22 @@ class StoredShapesTest {
     private static final Path LIST = Path.of("src/test/resources/idem/cluster/node/stored-shapes.txt");
     private static final String RETIRED = " retired";
 
-    private final Set<Class<?>> seen = new HashSet<>();
-    private final List<String> found = new ArrayList<>();
-    private final List<String> faults = new ArrayList<>();
+    private final RecordShapes shapes = new RecordShapes();
+    private final List<String> found = shapes.found;
     private List<String> listed = List.of();
 
     @BeforeEach
     void describeWhatIsStored() throws Exception {
         listed = Files.readAllLines(LIST);
-        describe(Outcome.class);
-        for (Class<?> type : storingClasses()) {
-            for (Field field : type.getDeclaredFields()) {
-                if (field.getType() == RecordCodec.class) {
-                    describe(field.getGenericType());
+        shapes.describe(Outcome.class);
+        shapes.describe(Originals.class);
+        shapes.describe(WiringFiles.class);
+        for (String part : STORING) {
+            Path sources = Path.of("..", part.equals("node") ? "node" : "control", "src/main/java/idem/cluster", part);
+            for (Path source : RecordShapes.sourcesIn(sources)) {
+                // That one only talks to the node that started it.
+                if (!source.endsWith("Rewirer.java")) {
+                    shapes.describeCodecsIn(source);
                 }
             }
         }
@@ -56,7 +46,7 @@ class StoredShapesTest {
 
     @Test
     void everythingStoredHasANumber() {
-        assertThat(faults).isEmpty();
+        assertThat(shapes.faults).isEmpty();
     }
 
     @Test
@@ -89,67 +79,5 @@ class StoredShapesTest {
 
     private static String numberIn(String line) {
         return line.replaceFirst("(\\S+ \\d+).*", "$1");
-    }
-
-    private static List<Class<?>> storingClasses() throws Exception {
-        List<Class<?>> classes = new ArrayList<>();
-        for (String part : STORING) {
-            Path sources = Path.of("..", part.equals("node") ? "node" : "control", "src/main/java");
-            try (Stream<Path> files = Files.walk(sources.resolve("idem/cluster/" + part))) {
-                for (Path file : files.toList()) {
-                    String name = sources.relativize(file).toString().replace('/', '.');
-                    if (name.endsWith(".java") && !name.contains("package-info")) {
-                        Class<?> outer = Class.forName(
-                                name.replace(".java", ""), false, StoredShapesTest.class.getClassLoader());
-                        classes.addAll(List.of(outer.getNestMembers()));
-                    }
-                }
-            }
-        }
-        return classes;
-    }
-
-    /** Returns a type's short name, and notes the members of it and of its parts. */
-    private String describe(Type type) {
-        if (type instanceof ParameterizedType generic) {
-            return describe(generic.getRawType())
-                    + Stream.of(generic.getActualTypeArguments())
-                            .map(this::describe)
-                            .collect(Collectors.joining(", ", "<", ">"));
-        }
-        Class<?> plain = (Class<?>) type;
-        String name = plain.getTypeName().replaceFirst(".*\\.", "").replace('$', '.');
-        if (!seen.add(plain)) {
-            return name;
-        }
-        if (plain.isEnum()) {
-            Stream.of(plain.getFields()).filter(Field::isEnumConstant).forEach(one -> note(name, one, one.getName()));
-        } else if (plain.isRecord()) {
-            for (RecordComponent field : plain.getRecordComponents()) {
-                note(name, field, field.getName() + ": " + describe(field.getGenericType()));
-                if (field.getAnnotatedType().isAnnotationPresent(Nullable.class) && canBeEmpty(field.getType())) {
-                    faults.add(name + "." + field.getName() + " can't be null, since it is read as empty when absent");
-                }
-            }
-        } else if (plain.isSealed() && !plain.getName().startsWith("java.")) {
-            RecordCodec.kindsOf(plain).forEach(kind -> note(name, kind, describe(kind)));
-        }
-        return name;
-    }
-
-    private void note(String owner, AnnotatedElement member, String meaning) {
-        Tag tag = member.getAnnotation(Tag.class);
-        if (tag == null) {
-            faults.add(owner + " needs a @Tag on " + meaning);
-        } else {
-            found.add(owner + " " + tag.value() + " " + meaning);
-        }
-    }
-
-    private static boolean canBeEmpty(Class<?> type) {
-        return type == String.class
-                || type.isArray()
-                || Collection.class.isAssignableFrom(type)
-                || Map.class.isAssignableFrom(type);
     }
 }

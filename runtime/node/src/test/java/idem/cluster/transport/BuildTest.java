@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,11 +42,35 @@ class BuildTest {
     }
 
     @Test
-    void aGreetingCarriesTheHash() throws IOException {
+    void onlyAnotherProtocolIsTurnedAway() throws IOException {
         Hello ours = Hello.of(ClusterConfig.onLoopback(FreePorts.onLoopback(1)), Lane.BULK, new Peer(null, 1));
-        String sameVersion = ours.build().replaceFirst("\\+\\p{XDigit}{12}$", "+000000000000");
-        assertThat(ours.objectionTo(
-                        new Hello(ours.cluster(), ours.jdk(), sameVersion, Lane.BULK, ours.peer(), ours.era())))
-                .contains(ours.build(), sameVersion, "idem --version");
+        String otherBuild = ours.toFrame()
+                .text()
+                .replace(Build.IDEM, "9.0.1+000000000000")
+                .replace("\n" + Build.JDK + "\n", "\n25.0.99\n");
+        String unnumbered = otherBuild.replace("protocol " + Protocol.VERSION, "time zones 2026a-5e0c11f2");
+
+        assertThat(ours.objectionTo(greeting(otherBuild))).isNull();
+        assertThat(ours.objectionTo(greeting(unnumbered)))
+                .contains(
+                        ours.build() + " with protocol " + Protocol.VERSION, "not 9.0.1+000000000000 with protocol 0");
+    }
+
+    @Test
+    void theShortFormTellsCodeJdkAndDataApart() {
+        String one = "Idem 1.2.3+5e0c11f290b1 on JDK 25.0.3 with time zones 2026a-5e0c11f2, locales 90b1d3aa";
+
+        assertThat(Build.idOf(one)).matches("1.2.3\\+5e0c11f290b1/25.0.3/\\p{XDigit}{8}");
+        assertThat(Stream.of(
+                                one,
+                                one.replace("+5", "+6"),
+                                one.replace("25.0.3", "25.0.4"),
+                                one.replace("2026a", "2026b"))
+                        .map(Build::idOf))
+                .doesNotHaveDuplicates();
+    }
+
+    private static Hello greeting(String text) throws IOException {
+        return Hello.parse(Frame.ofHandshake(Frame.Kind.HELLO, text));
     }
 }

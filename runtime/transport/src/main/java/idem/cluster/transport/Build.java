@@ -12,6 +12,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -53,15 +55,30 @@ public final class Build {
     static final String IDEM = identify();
 
     /** What of the JDK may differ within one version. */
-    static final String DATA = JdkData.describe();
+    private static final String DATA = JdkData.describe();
 
     private static final int HASH_DIGITS = 12;
+    private static final Pattern DESCRIPTION = Pattern.compile("Idem (\\S+) on JDK (\\S+) with (.*)");
 
     private Build() {}
 
     /** Returns a line that is equal in two processes if, and only if, they may work on the same run. */
     public static String describe() {
         return "Idem " + IDEM + " on JDK " + JDK + " with " + DATA;
+    }
+
+    /** Returns the short form of {@link #describe}. */
+    public static String id() {
+        return idOf(describe());
+    }
+
+    /** Shortens a description to, say, {@code 1.2.3+5e0c11f290b1/25.0.3/0c7d2e19}, since every node is told every other's. */
+    public static String idOf(String description) {
+        Matcher parts = DESCRIPTION.matcher(description);
+        return parts.matches()
+                ? parts.group(1) + "/" + parts.group(2) + "/"
+                        + HexFormat.of().toHexDigits(parts.group(3).hashCode())
+                : description;
     }
 
     /** Returns the release's number, such as {@code 1.2.3}. */

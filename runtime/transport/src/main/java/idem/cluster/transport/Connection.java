@@ -26,8 +26,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How many buffers one connection may write before others get their turn. */
     private static final int BUFFERS_PER_TURN = 8;
 
-    private static final String UNCHALLENGED = Hello.OTHER_BUILD
-            + "Idem of a build that greets in another way; use the same build everywhere (see `idem --version`)";
+    private static final String UNCHALLENGED =
+            Hello.OTHER_PROTOCOL + "Idem of a build that greets in another way; use builds of one protocol everywhere";
 
     private final TcpLinks links;
     private final EventLoop loop;

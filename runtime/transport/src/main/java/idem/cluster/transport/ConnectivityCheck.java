@@ -54,8 +54,8 @@ public final class ConnectivityCheck {
         throw explain(nodes, failures);
     }
 
-    /** Fails if any of some nodes is up, and of this cluster, but runs another build or JDK. It is then far from lost. */
-    public static void requireThisBuild(Transport transport, List<Address> nodes) throws TurnedAwayException {
+    /** Fails if any of some nodes is up, and of this cluster, but speaks another protocol. It is then far from lost. */
+    public static void requireThisProtocol(Transport transport, List<Address> nodes) throws TurnedAwayException {
         List<CompletableFuture<String>> objections = nodes.stream()
                 .map(node -> transport
                         .request(node, Service.PING, new byte[0], Timeouts.SLOW_ANSWER)
@@ -63,7 +63,7 @@ public final class ConnectivityCheck {
                                 failure instanceof TurnedAwayException ? String.valueOf(failure.getMessage()) : ""))
                 .toList();
         for (CompletableFuture<String> objection : objections) {
-            if (objection.join().contains(": " + Hello.OTHER_BUILD)) {
+            if (objection.join().contains(": " + Hello.OTHER_PROTOCOL)) {
                 throw new TurnedAwayException("turned away by " + objection.join());
             }
         }

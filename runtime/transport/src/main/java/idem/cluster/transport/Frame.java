@@ -128,7 +128,7 @@ public record Frame(
         return HEADER_BYTES + Envelope.bytesFor(stops());
     }
 
-    @SuppressWarnings("EnumOrdinal") // The handshake has shown that both ends are the same build.
+    @SuppressWarnings("EnumOrdinal") // The handshake has shown that both ends have the same protocol.
     void writeHeader(ByteBuf out, long nowNs) {
         out.writeInt(bodyBytes())
                 .writeByte(kind.ordinal())

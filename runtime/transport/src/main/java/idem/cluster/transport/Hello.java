@@ -3,8 +3,6 @@ package idem.cluster.transport;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The first frame in each direction. The dialler speaks first. Without TLS, a {@link Challenge} stands in for the id.
  *
  * <pre>
- * UTF-8 lines: cluster id | JDK version | Idem's build, " with ", the JDK's data | lane | life | address, or "client" | era | "tentative", if it is
+ * UTF-8 lines: cluster id | JDK version | Idem's build, " with protocol ", its version | lane | life | address, or "client" | era | "tentative", if it is
  * </pre>
  *
  * @param tentative whether the node has yet to join a control group in its era, which may then never have had one
@@ -21,7 +19,7 @@ record Hello(
         String cluster,
         String jdk,
         String build,
-        String data,
+        int protocol,
         Lane lane,
         Peer peer,
         ClusterGeneration era,
@@ -29,20 +27,16 @@ record Hello(
     static final int MAX_BYTES = 1024;
 
     /** Begins the objection of a node of the same cluster. Other builds send it too, so it must not change. */
-    static final String OTHER_BUILD = "it runs ";
+    static final String OTHER_PROTOCOL = "it runs ";
 
     private static final String CLIENT = "client";
     private static final String TENTATIVE = "tentative";
 
-    /** The data share the build's line, so that a build that does not know of them can still say what is wrong. */
-    private static final String WITH = " with ";
-
-    Hello(String cluster, String jdk, String build, Lane lane, Peer peer, ClusterGeneration era) {
-        this(cluster, jdk, build, Build.DATA, lane, peer, era, false);
-    }
+    /** The protocol shares the build's line, so that a build that does not know of it can still say what is wrong. */
+    private static final String WITH = " with protocol ";
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
-        return new Hello(config.id(), Build.JDK, Build.IDEM, lane, self, config.era());
+        return new Hello(config.id(), Build.JDK, Build.IDEM, Protocol.VERSION, lane, self, config.era(), false);
     }
 
     static Hello parse(Frame frame) throws ProtocolException {
@@ -54,12 +48,12 @@ record Hello(
         try {
             Peer peer = new Peer(lines[5].equals(CLIENT) ? null : Address.parse(lines[5]), Long.parseLong(lines[4]));
             String[] build = lines[2].split(WITH, 2);
-            String data = build.length == 2 ? build[1] : "";
+            int protocol = build.length == 2 ? Integer.parseInt(build[1]) : Protocol.UNNUMBERED;
             return new Hello(
                     lines[0],
                     lines[1],
-                    build[0],
-                    data,
+                    build[0].split(" ", 2)[0],
+                    protocol,
                     Lane.valueOf(lines[3]),
                     peer,
                     ClusterGeneration.parse(lines[6]),
@@ -70,12 +64,12 @@ record Hello(
     }
 
     Hello withCluster(String other) {
-        return new Hello(other, jdk, build, data, lane, peer, era, tentative);
+        return new Hello(other, jdk, build, protocol, lane, peer, era, tentative);
     }
 
     /** No node is in an era before the first, so nobody needs to be told of that one. */
     Hello asTentative() {
-        return new Hello(cluster, jdk, build, data, lane, peer, era, !era.equals(ClusterGeneration.FIRST));
+        return new Hello(cluster, jdk, build, protocol, lane, peer, era, !era.equals(ClusterGeneration.FIRST));
     }
 
     Frame toFrame() {
@@ -83,7 +77,7 @@ record Hello(
         String life = Long.toString(peer.life());
         return Frame.ofHandshake(
                 Frame.Kind.HELLO,
-                String.join("\n", cluster, jdk, build + WITH + data, lane.name(), life, address, era.toString())
+                String.join("\n", cluster, jdk, build + WITH + protocol, lane.name(), life, address, era.toString())
                         + (tentative ? "\n" + TENTATIVE : ""));
     }
 
@@ -99,28 +93,14 @@ record Hello(
                 cluster.getBytes(StandardCharsets.UTF_8), other.cluster.getBytes(StandardCharsets.UTF_8))) {
             return "it belongs to another cluster; check the cluster's folder";
         }
-        if (!jdk.equals(other.jdk)) {
-            return OTHER_BUILD + "JDK " + jdk + ", not " + other.jdk + "; use the same JDK everywhere";
-        }
-        if (!build.equals(other.build)) {
-            return OTHER_BUILD + "Idem " + build + ", not " + other.build
-                    + "; use the same build everywhere (see `idem --version`)";
-        }
-        if (!data.equals(other.data)) {
-            return OTHER_BUILD + "a JDK with " + partsOf(data, other.data) + ", not " + partsOf(other.data, data)
-                    + ", which could change a result; install the same JDK and the same data for it everywhere"
-                    + " (see `idem --version`)";
+        if (protocol != other.protocol) {
+            return OTHER_PROTOCOL + "Idem " + build + WITH + protocol + ", not " + other.build + WITH + other.protocol
+                    + "; use builds of one protocol everywhere, and stop every node to go from one protocol to another";
         }
         if (peer.address() != null && other.peer.address() == null && other.era.isAfter(era)) {
             return "it has not followed the recovery that the cluster's folder names; start the recovered nodes, or if"
                     + " they are lost, see `idem cluster recover`";
         }
         return null;
-    }
-
-    private static String partsOf(String data, String butNotOf) {
-        List<String> parts = new ArrayList<>(List.of(data.split(JdkData.SEPARATOR)));
-        parts.removeAll(List.of(butNotOf.split(JdkData.SEPARATOR)));
-        return parts.isEmpty() ? "nothing added" : String.join(" and ", parts);
     }
 }

@@ -30,8 +30,6 @@ import java.util.zip.CRC32;
  * add currencies, calendars, zones and charsets. Like {@link Build}, it guards against mistakes only.
  */
 final class JdkData {
-    static final String SEPARATOR = ", ";
-
     private static final List<Class<?>> SERVICES =
             List.of(ZoneRulesProvider.class, Chronology.class, AbstractChronology.class, CharsetProvider.class);
 
@@ -51,7 +49,7 @@ final class JdkData {
         } catch (IOException e) {
             throw new UncheckedIOException("can't read the JDK's data in " + home + "; install the JDK again", e);
         }
-        return String.join(SEPARATOR, parts);
+        return String.join(", ", parts);
     }
 
     /** The JDK has two readers of this file. Both are made to read it now, since an update may replace it at any time. */

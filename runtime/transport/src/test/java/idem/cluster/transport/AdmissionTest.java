@@ -53,10 +53,9 @@ class AdmissionTest {
         answerTo(node, message);
         answerTo(node, good, oversized);
         assertThat(answerTo(
-                        node, new Hello(good.cluster(), "17.0.1", good.build(), Lane.BULK, good.peer(), good.era())))
-                .contains("not 17.0.1");
-        assertThat(answerTo(node, new Hello(good.cluster(), good.jdk(), "0.0.1", Lane.BULK, good.peer(), good.era())))
-                .contains("not 0.0.1");
+                        node,
+                        new Hello(good.cluster(), good.jdk(), "9.0.1", 99, Lane.BULK, good.peer(), good.era(), false)))
+                .contains("not 9.0.1 with protocol 99");
         Transport stranger = ends.client(ClusterConfig.onLoopback(config.founders()));
         assertThatThrownBy(() -> Ends.echo(stranger, node.address(), PING))
                 .cause()

@@ -1,6 +1,7 @@
 package idem.verifier.program;
 
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
  * @param input the files that those objects and requests name
  * @param warnings the forbidden instructions in its libraries, each of which fails if it is reached
  * @param originals what {@code classes} were made from
+ * @param wiringInput what the wiring was given
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
@@ -29,4 +31,5 @@ public record CheckedProgram(
         List<WiringRequest> requests,
         RunInput input,
         List<Refusal> warnings,
-        Originals originals) {}
+        Originals originals,
+        RecordedInput wiringInput) {}

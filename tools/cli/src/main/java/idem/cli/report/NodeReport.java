@@ -83,6 +83,7 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
                 .put("zone", node.who().zone())
                 .put("server", node.isServer())
                 .put("cores", node.who().cores())
+                .put("build", node.who().build())
                 .put("standing", StatusReport.word(node.standing()))
                 .put("draining", node.draining())
                 .put("role", role)

@@ -2,9 +2,11 @@ package idem.cli.report;
 
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
+import idem.cluster.ledger.Builds;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Build;
 import idem.engine.run.Phase;
 import idem.engine.trace.RunTrace;
 import java.util.ArrayList;
@@ -36,6 +38,11 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         List<String> lines = new ArrayList<>();
         lines.add(status.live().size() + " of " + nodes.size() + " nodes are live"
                 + (status.seated() ? "" : "; the control group is short of a voter, or changing"));
+        Map<String, Long> builds = Builds.count(status.nodes());
+        if (builds.size() > 1) {
+            builds.forEach((build, count) ->
+                    lines.add("! " + count + " of them " + (count == 1 ? "has" : "have") + " the build " + build));
+        }
         CopyStatus copies = status.copies();
         if (copies.underReplicated() > 0) {
             lines.add("! " + copies.underReplicated() + " saved files are short of copies, and are being copied;"
@@ -116,7 +123,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                         : "";
         return String.format(
                 Locale.ROOT,
-                "run %d, %s: %s (%sresults: %,d, recoveries: %d%s)%s",
+                "run %d, %s: %s (%sresults: %,d, recoveries: %d%s%s)%s",
                 run.id(),
                 Table.printable(run.origin().title()),
                 word(run.verdict()),
@@ -124,6 +131,9 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 run.results(),
                 run.recoveries(),
                 run.requeues() == 0 ? "" : ", stopped for lack of memory: " + run.requeues(),
+                run.origin().earlierBuilds().isEmpty()
+                        ? ""
+                        : ", started again on " + run.origin().buildId(),
                 run.error().isEmpty() ? "" : ": " + Table.printable(run.error()));
     }
 
@@ -140,6 +150,14 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("place_in_queue", run.isQueued() ? run.placeInQueue() : null)
                 .put("requeues", run.requeues())
                 .put("hold", run.hold())
+                .put("build", run.origin().buildId())
+                .put(
+                        "earlier_builds",
+                        run.origin().earlierBuilds().stream()
+                                .map(earlier -> new Json()
+                                        .put("build", Build.idOf(earlier.build()))
+                                        .put("results", earlier.results()))
+                                .toList())
                 .put("submitted_ms", run.origin().submittedAtMillis());
         if (run.phase() == Phase.RUNNING) {
             json.put("objects", run.progress().objects())

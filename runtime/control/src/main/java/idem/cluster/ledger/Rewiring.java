@@ -1,0 +1,22 @@
+package idem.cluster.ledger;
+
+import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.BlobRef;
+import idem.verifier.stored.Tag;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a node has made of a run's program and input, for its own build. {@link Origin} and {@link idem.engine.run.RunState} explain the fields. */
+public record Rewiring(
+        @Tag(1) String build,
+        @Tag(2) String jdk,
+        @Tag(3) String codeSha256,
+        @Tag(4) BlobRef plan,
+        @Tag(5) List<BlobRef> packs,
+        @Tag(6) int shards,
+        @Tag(7) PlacementOrder line) {
+
+    public List<BlobRef> blobs() {
+        return Stream.concat(Stream.of(plan), packs.stream()).toList();
+    }
+}

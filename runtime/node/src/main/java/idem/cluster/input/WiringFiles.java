@@ -1,0 +1,83 @@
+package idem.cluster.input;
+
+import idem.api.InvalidInputException;
+import idem.api.spi.Gzip;
+import idem.engine.ports.BlobRef;
+import idem.engine.wire.RecordCodec;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.UnreadableInputError;
+import idem.verifier.stored.Tag;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Function;
+
+/**
+ * Says where the cluster has the files that a run's wiring opened, so that a later build can run that again.
+ *
+ * @param names of all the input's files, opened or not
+ * @param handedOver as {@link idem.engine.plan.Plan#input}, where a gzip file is unpacked
+ * @param ranges where each other file, and each gzip file as it was stored, lies in {@code joined}
+ * @param joined the chunks of those files, one after another, since they may be many and small
+ */
+public record WiringFiles(
+        @Tag(1) List<String> names,
+        @Tag(2) SortedMap<String, List<BlobRef>> handedOver,
+        @Tag(3) SortedMap<String, Range> ranges,
+        @Tag(4) List<BlobRef> joined) {
+
+    public static final RecordCodec<WiringFiles> CODEC = RecordCodec.of(WiringFiles.class);
+
+    /** Every submission sends these bytes, and few need them. If there are more, none is kept. */
+    public static final long MOST_JOINED_BYTES = 256 << 20;
+
+    public record Range(@Tag(1) long start, @Tag(2) long size) {}
+
+    /** Returns the input as the first wiring saw it. */
+    public RandomAccessInput open(Function<BlobRef, byte[]> fetch) {
+        var fetched = new FetchedChunks(fetch);
+        return new RandomAccessInput() {
+            @Override
+            public List<String> files() {
+                return names;
+            }
+
+            @Override
+            public FileContent open(String file) {
+                return contentOf(file, fetched);
+            }
+        };
+    }
+
+    private FileContent contentOf(String file, FetchedChunks fetched) {
+        Range range = ranges.get(file);
+        if (range != null) {
+            return new Slice(fileOf(joined, fetched), range.start(), range.size());
+        }
+        List<BlobRef> chunks = handedOver.get(file);
+        if (chunks != null && !Gzip.isItsName(file)) {
+            return fileOf(chunks, fetched);
+        }
+        if (names.contains(file)) {
+            throw new UnreadableInputError(
+                    file,
+                    "is not in the cluster, which keeps the files that only a wiring has read up to "
+                            + (MOST_JOINED_BYTES >> 20) + " MiB in all");
+        }
+        throw new InvalidInputException(file, "no such file in the input");
+    }
+
+    private static FileContent fileOf(List<BlobRef> chunks, FetchedChunks fetched) {
+        return new ChunkedFile(
+                chunks,
+                (chunk, position, into, offset, length) ->
+                        fetched.read(chunks.get(chunk), position, into, offset, length));
+    }
+
+    private record Slice(FileContent whole, long start, long size) implements FileContent {
+        @Override
+        public void read(long position, byte[] into, int offset, int length) {
+            whole.read(start + position, into, offset, length);
+        }
+    }
+}

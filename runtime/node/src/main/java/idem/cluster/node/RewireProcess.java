@@ -1,0 +1,92 @@
+package idem.cluster.node;
+
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.store.BlobClient;
+import idem.engine.ports.BlobGoneException;
+import idem.engine.ports.BlobRef;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Runs a {@link Rewirer} for each program that this node is to wire anew. A wiring may need as much memory as the node has, so they go
+ * one at a time, and not in the node's heap. It is thread-safe.
+ */
+final class RewireProcess implements AutoCloseable {
+    private static final int MOST_TRIES = 3;
+
+    /** A process that has been stopped would otherwise hold up its run, and every later one, for good. */
+    private static final Duration MOST_TIME = Duration.ofHours(2);
+
+    private final Lock turn = new ReentrantLock(true);
+    private final Set<CompletableFuture<Reply>> underWay = ConcurrentHashMap.newKeySet();
+
+    /** The future fails if the cluster can't store the plan for now. Cancelling it ends the process. */
+    CompletableFuture<Reply> start(Request.Rewire request, BlobClient blobs) {
+        var reply = new CompletableFuture<Reply>();
+        underWay.add(reply);
+        Thread.ofPlatform().name("rewire").daemon().start(() -> {
+            turn.lock();
+            try {
+                tryUntilDone(request, blobs, reply);
+            } catch (RuntimeException | OutOfMemoryError e) {
+                if (e.getCause() instanceof BlobGoneException gone) {
+                    reply.complete(
+                            new Reply.Refused("part of its program or input is lost (" + gone.getMessage() + ")"));
+                } else {
+                    reply.completeExceptionally(e);
+                }
+            } finally {
+                turn.unlock();
+                underWay.remove(reply);
+            }
+        });
+        return reply;
+    }
+
+    @Override
+    public void close() {
+        underWay.forEach(reply -> reply.cancel(false));
+    }
+
+    /** A process that was killed says nothing against the program, so another is tried. */
+    private static void tryUntilDone(Request.Rewire request, BlobClient blobs, CompletableFuture<Reply> reply) {
+        for (int tries = 1; !reply.isDone(); tries++) {
+            try {
+                Process process = CheckProcess.start(Rewirer.class, List.of());
+                var _ = reply.copy()
+                        .orTimeout(MOST_TIME.toSeconds(), TimeUnit.SECONDS)
+                        .whenComplete((_, _) -> process.destroyForcibly());
+                reply.complete(serve(process, request, blobs));
+            } catch (IOException e) {
+                if (tries == MOST_TRIES) {
+                    reply.complete(new Reply.Refused("a node's process for its wiring failed " + MOST_TRIES + " times ("
+                            + e + "), perhaps since the machine has no memory to spare"));
+                }
+            }
+        }
+    }
+
+    private static Reply serve(Process process, Request.Rewire request, BlobClient blobs) throws IOException {
+        byte[] answer = Rewirer.REQUESTS.encode(request);
+        while (true) {
+            Rewirer.send(process.getOutputStream(), answer);
+            switch (Rewirer.CALLS.decode(Rewirer.receive(process.getInputStream()))) {
+                case Rewirer.Call.Fetch(BlobRef blob) ->
+                    answer = blobs.get(blob).join();
+                case Rewirer.Call.Store(byte[] content) ->
+                    answer = Rewirer.BLOBS.encode(blobs.putDurable(content).join());
+                case Rewirer.Call.End(Reply reply) -> {
+                    return reply;
+                }
+            }
+        }
+    }
+}
