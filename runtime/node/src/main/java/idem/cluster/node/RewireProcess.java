@@ -8,9 +8,7 @@ import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,12 +24,12 @@ final class RewireProcess implements AutoCloseable {
     private static final Duration MOST_TIME = Duration.ofHours(2);
 
     private final Lock turn = new ReentrantLock(true);
-    private final Set<CompletableFuture<Reply>> underWay = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
     /** The future fails if the cluster can't store the plan for now. Cancelling it ends the process. */
     CompletableFuture<Reply> start(Request.Rewire request, BlobClient blobs) {
         var reply = new CompletableFuture<Reply>();
-        underWay.add(reply);
+        var _ = closed.thenRun(() -> reply.cancel(false));
         Thread.ofPlatform().name("rewire").daemon().start(() -> {
             turn.lock();
             try {
@@ -45,7 +43,6 @@ final class RewireProcess implements AutoCloseable {
                 }
             } finally {
                 turn.unlock();
-                underWay.remove(reply);
             }
         });
         return reply;
@@ -53,7 +50,7 @@ final class RewireProcess implements AutoCloseable {
 
     @Override
     public void close() {
-        underWay.forEach(reply -> reply.cancel(false));
+        closed.complete(null);
     }
 
     /** A process that was killed says nothing against the program, so another is tried. */
