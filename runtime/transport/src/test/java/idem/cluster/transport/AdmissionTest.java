@@ -52,10 +52,11 @@ class AdmissionTest {
         answerTo(node, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
         answerTo(node, message);
         answerTo(node, good, oversized);
-        assertThat(answerTo(
-                        node,
-                        new Hello(good.cluster(), good.jdk(), "9.0.1", 99, Lane.BULK, good.peer(), good.era(), false)))
-                .contains("not 9.0.1 with protocol 99");
+        for (int protocol : new int[] {Protocol.VERSION - 1, Protocol.VERSION + 1}) {
+            var other =
+                    new Hello(good.cluster(), good.jdk(), "9.0.1", protocol, Lane.BULK, good.peer(), good.era(), false);
+            assertThat(answerTo(node, other)).contains("not 9.0.1 with protocol " + protocol);
+        }
         Transport stranger = ends.client(ClusterConfig.onLoopback(config.founders()));
         assertThatThrownBy(() -> Ends.echo(stranger, node.address(), PING))
                 .cause()
