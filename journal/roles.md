@@ -46,7 +46,7 @@ A voter whose disk refuses a record answers all the same, and writes it later. O
 The leader checks a program's code again, but its objects' first state was taken as it came. An image names any class, and a lambda by any target, and the reader
 puts any reference in any field. So an altered client could have had checked code call `Runtime.exec` through a `Function`, and taken the node's key.
 
-- *Run the wiring again on a node.* This is the only sound way. But the wiring reads the client's files, and would lie on the path of every run's start.
+- *Run the wiring again on a node.* This is the only sound way. An upgrade does that when it must. But it would add a second wiring and packing to every run's start, on a node's heap.
 - *Filter the image as it is read.* Chosen. `ImageFilter` has a list of classes, requires a lambda's target to be in its host's own constant pool, and checks each field's type. It knows the invariants of
   buffers, string builders and digests, which reach memory unchecked. It applies to every run, so that the whole suite would show a false refusal.
 

@@ -117,6 +117,7 @@ class ModuleRulesTest {
                         "CheckProcess",
                         "CheckQueue",
                         "ReplayProcess",
+                        "RewireProcess",
                         "Watchdog");
     }
 

@@ -80,6 +80,8 @@ public final class Permissions {
                     Request.SyncIndex _,
                     Request.UpdateIndex _,
                     Request.KeepLog _,
+                    Request.CheckPlan _,
+                    Request.Rewire _,
                     Request.Weigh _,
                     Request.KeepChanges _,
                     Request.SyncRevocation _,
@@ -154,6 +156,7 @@ public final class Permissions {
                                 state.packs(),
                                 state.course().shards().size())
                         .along(state.line())
-                        .withInput(state.input()));
+                        .withInput(state.input())
+                        .withWiringInput(state.wiringInput()));
     }
 }

@@ -16,6 +16,9 @@ public interface RunPorts {
     /** Gives the time for the log of changes. */
     long wallClockMs();
 
+    /** Returns this node's {@link idem.cluster.ledger.NodeIdentity#build}. */
+    String build();
+
     /** Fetches a plan and what it was made from, and has the check say why it must not run, if so. It completes on any thread. */
     CompletableFuture<Optional<String>> check(BlobRef plan, BlobRef originals);
 }

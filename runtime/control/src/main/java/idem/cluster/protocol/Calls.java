@@ -160,6 +160,7 @@ public final class Calls {
             case Request.Locate _, Request.UpdateIndex _, Request.ReadChanges _, Request.Weigh _ -> Service.LOOKUPS;
             case Request.ForLeader _,
                     Request.ForMachine _,
+                    Request.ForBuild _,
                     Request.FoundGroup _,
                     Request.SyncIndex _,
                     Request.KeepChanges _,

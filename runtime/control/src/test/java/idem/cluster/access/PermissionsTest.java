@@ -68,7 +68,7 @@ class PermissionsTest {
                 NODE PassOn JoinThrough SurveyNode
                 NODE Allowance Inventory ReadBack EnterEra FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeSeat Announce Identify Join Seated Leave SyncIndex UpdateIndex
-                NODE KeepLog Weigh KeepChanges SyncRevocation NoteIssued
+                NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
                 """));
     }
 

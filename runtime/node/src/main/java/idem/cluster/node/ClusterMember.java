@@ -19,6 +19,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
@@ -63,6 +64,7 @@ public final class ClusterMember implements AutoCloseable {
     private final IndexFollower indexFollower;
     private final ChangeLog changes;
     private final ChangeReplicator changeReplicator;
+    private final BuildJobs jobs;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile int disk = -1;
     private volatile @Nullable BlobStore store;
@@ -90,6 +92,7 @@ public final class ClusterMember implements AutoCloseable {
         indexFollower = new IndexFollower(machine.index(), calls, loop, machine::deleted);
         changes = new ChangeLog(machine.changes());
         changeReplicator = new ChangeReplicator(changes, who.address(), calls, loop);
+        jobs = new BuildJobs(who.build(), loop, request -> begin(request, events));
     }
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
@@ -226,7 +229,24 @@ public final class ClusterMember implements AutoCloseable {
                 membership.announce(announce.leader());
                 yield now(new Reply.Done());
             }
+            case Request.ForBuild asked ->
+                CompletableFuture.completedFuture(asked).thenComposeAsync(jobs::answer, loop);
             case Request.ForMachine asked -> machine.answer(asked);
+        };
+    }
+
+    private CompletableFuture<Reply> begin(Request.ForBuild request, RunPorts ports) {
+        return switch (request) {
+            case Request.CheckPlan asked ->
+                ports.check(asked.plan(), asked.originals())
+                        .thenApply(objection ->
+                                objection.<Reply>map(Reply.Refused::new).orElseGet(Reply.Done::new));
+            case Request.Rewire asked -> {
+                var blobs = new BlobClient(transport, membership.directory());
+                CompletableFuture<Reply> reply = machine.rewire(asked, blobs);
+                var _ = reply.whenComplete((_, _) -> blobs.close());
+                yield reply;
+            }
         };
     }
 
@@ -290,7 +310,7 @@ public final class ClusterMember implements AutoCloseable {
             Hosts old = hosts;
             if (old == null || old.node() != self.node()) {
                 stopHosting();
-                hosts = new Hosts(self.node(), transport, membership, store, machine);
+                hosts = new Hosts(self.node(), who.build(), transport, membership, store, machine);
                 LOG.info("joined as {}", self);
             }
         }
@@ -361,6 +381,11 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public long wallClockMs() {
             return machine.wallClockMs();
+        }
+
+        @Override
+        public String build() {
+            return who.build();
         }
 
         @Override
