@@ -49,12 +49,14 @@ public final class ImageFilter {
     private static final ClassValue<Boolean> ALLOWED = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            Kind kind = Kind.of(type);
-            return kind == Kind.FIELDS || kind == Kind.ENUM
-                    ? type.isHidden()
+            return switch (Kind.of(type)) {
+                case FIELDS, ENUM ->
+                    type.isHidden()
                             || Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-                                    .allMatch(ImageFilter::isHarmless)
-                    : kind != Kind.BOUND_TO_JVM;
+                                    .allMatch(ImageFilter::isHarmless);
+                case BOUND_TO_JVM -> false;
+                default -> true;
+            };
         }
     };
 
