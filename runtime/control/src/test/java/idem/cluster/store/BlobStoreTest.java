@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -109,6 +110,44 @@ class BlobStoreTest {
         shelves.suspected.addAll(List.of(1, 2));
         gets.forEach(CompletableFuture::join);
         assertThat(asked.get()).isLessThan(12);
+    }
+
+    @Test
+    void aLargeBlobsPiecesAreAskedForWhileAnEarlierOneIsAwaited() throws Exception {
+        Blobs blobs = start(Shelves.machines(2));
+        byte[] content = bytes(5 * BlobRequest.PIECE_BYTES);
+        var lastAsked = new CompletableFuture<Void>();
+        shelves.answerReads(1, read -> {
+            BlobAnswer piece = new BlobAnswer.Piece(Content.pieceAt(content, read.offset()));
+            if (read.offset() == 4 * BlobRequest.PIECE_BYTES) {
+                lastAsked.complete(null);
+            }
+            return read.offset() == BlobRequest.PIECE_BYTES
+                    ? lastAsked.thenApply(_ -> piece)
+                    : CompletableFuture.completedFuture(piece);
+        });
+
+        CompletableFuture<byte[]> get = blobs.get(new BlobRef(Sha256.of(content), content.length, List.of(1)));
+
+        assertThat(get.get(20, TimeUnit.SECONDS)).isEqualTo(content);
+    }
+
+    @Test
+    void aBlobThatMovesWhileSeveralOfItsPiecesAreAwaitedIsNotGone() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        byte[] content = bytes(4 * BlobRequest.PIECE_BYTES);
+        String sha256 = Sha256.of(content);
+        shelves.answerReads(
+                1,
+                read -> CompletableFuture.completedFuture(
+                        read.offset() == 0
+                                ? new BlobAnswer.Piece(Content.pieceAt(content, 0))
+                                : new BlobAnswer.Missing()));
+        shelves.serveAndTell(2, Map.of(sha256, content), _ -> {});
+        shelves.named.put(sha256, new BlobRef(sha256, content.length, List.of(2)));
+
+        assertThat(blobs.get(new BlobRef(sha256, content.length, List.of(1))).get())
+                .isEqualTo(content);
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -160,14 +161,22 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
 
     /** Makes a disk serve these blobs from memory, and tell of each piece that it is asked for. It answers nothing else. */
     void serveAndTell(int id, Map<String, byte[]> blobs, Consumer<BlobRequest.Read> told) {
-        transports.get(id).onRequest(Service.BLOBS, (_, body) -> {
-            if (!(Disks.REQUESTS.decode(body).request() instanceof BlobRequest.Read read)) {
-                return CompletableFuture.failedFuture(new IOException("no answer"));
-            }
+        answerReads(id, read -> {
             told.accept(read);
-            byte[] piece = Content.pieceAt(blobs.get(read.sha256()), read.offset());
-            return CompletableFuture.completedFuture(Disks.ANSWERS.encode(new BlobAnswer.Piece(piece)));
+            return CompletableFuture.completedFuture(
+                    new BlobAnswer.Piece(Content.pieceAt(blobs.get(read.sha256()), read.offset())));
         });
+    }
+
+    /** Makes a disk answer each request for a piece like this. It answers nothing else. */
+    void answerReads(int id, Function<BlobRequest.Read, CompletableFuture<BlobAnswer>> answers) {
+        transports
+                .get(id)
+                .onRequest(
+                        Service.BLOBS,
+                        (_, body) -> Disks.REQUESTS.decode(body).request() instanceof BlobRequest.Read read
+                                ? answers.apply(read).thenApply(Disks.ANSWERS::encode)
+                                : CompletableFuture.failedFuture(new IOException("no answer")));
     }
 
     /** Makes all that a node sends take longer, as a narrow link does. */

@@ -179,7 +179,7 @@ final class DiskService implements RequestHandler {
             get.atEnd(turn::end);
             get.when(turn.granted, _ -> {
                 patience.cancel();
-                Get.start(get, disks, blob);
+                Get.startRepair(get, disks, blob);
             });
         });
     }

@@ -14,21 +14,22 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches one blob, until it has it or knows that it is gone.
  *
  * <p>Each piece is asked of the holder that gave the last. If no answer comes soon, the next holder is asked as well.
- * All of a process's fetches share one {@link FetchWindow}.
+ * Once a holder has answered, several pieces are asked for at once. All of a process's fetches share one {@link FetchWindow}.
  */
 final class Get {
     private static final int ROUNDS_PER_QUESTION = 4;
+
+    /** Half of the widest window, so that a small fetch seldom waits behind a large one. */
+    private static final int PIECES_AT_ONCE = 8;
 
     /** The first rank of the holders that are unlikely to answer. */
     private static final int SHUNNED = 2;
@@ -40,15 +41,17 @@ final class Get {
     private final byte[] content;
     private final List<Integer> holders;
     private final Set<Integer> withoutCopy = new HashSet<>();
+    private final int piecesAtOnce;
+    private final List<PieceSearch> searches = new ArrayList<>();
+    private long nextOffset;
     private FetchProgress fetchProgress;
     private int attempts;
 
     /** How many questions in a row the control group has not answered in time. Each gives it longer for the next. */
     private int lookUpsMissed;
 
-    private @Nullable PieceSearch current;
-
-    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress) {
+    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress, int piecesAtOnce) {
+        this.piecesAtOnce = piecesAtOnce;
         this.operation = operation;
         this.disks = disks;
         this.blob = blob;
@@ -67,9 +70,12 @@ final class Get {
     }
 
     static void start(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress) {
-        Get get = new Get(operation, disks, blob, fetchProgress);
-        operation.atEnd(() -> Optional.ofNullable(get.current).ifPresent(search -> search.turn.end()));
-        get.fetchFrom(0);
+        new Get(operation, disks, blob, fetchProgress, PIECES_AT_ONCE).begin();
+    }
+
+    /** Asks for one piece at a time. A fault brings many repairs, and they must leave the window to the fetches that a run waits for. */
+    static void startRepair(Operation<byte[]> operation, Disks disks, BlobRef blob) {
+        new Get(operation, disks, blob, new FetchProgress(disks.window()), 1).begin();
     }
 
     /** Whoever waits for the blob goes on where it was hashed, and so keeps off the loop. */
@@ -79,18 +85,26 @@ final class Get {
                 _ -> otherwise.run());
     }
 
-    private void fetchFrom(int offset) {
-        PieceSearch search = new PieceSearch(offset);
-        current = search;
+    private void begin() {
+        operation.atEnd(() -> searches.forEach(search -> search.turn.end()));
+        seekNextPiece();
+    }
+
+    private void seekNextPiece() {
+        PieceSearch search = new PieceSearch((int) nextOffset);
+        nextOffset += BlobRequest.PIECE_BYTES;
+        searches.add(search);
         operation.when(search.turn.granted, _ -> search.beginRound());
     }
 
-    private void got(int offset, byte[] piece) {
-        System.arraycopy(piece, 0, content, offset, piece.length);
+    private void got(PieceSearch search, byte[] piece) {
+        System.arraycopy(piece, 0, content, search.offset, piece.length);
         fetchProgress.got(piece.length);
-        if (content.length - offset > BlobRequest.PIECE_BYTES) {
-            fetchFrom(offset + BlobRequest.PIECE_BYTES);
-        } else {
+        searches.remove(search);
+        while (nextOffset < content.length && searches.size() < piecesAtOnce) {
+            seekNextPiece();
+        }
+        if (searches.isEmpty()) {
             deliverIfSound(operation, loop, blob, content, this::dropCorruptCopies);
         }
     }
@@ -108,7 +122,8 @@ final class Get {
             // A disk that can't delete its corrupt copy gives it for ever, and the caller must not wait on that.
             fetchProgress = new FetchProgress(disks.window());
         }
-        operation.after(Timeouts.RETRY, () -> fetchFrom(0));
+        nextOffset = 0;
+        operation.after(Timeouts.RETRY, this::seekNextPiece);
     }
 
     private int rank(int id) {
@@ -259,7 +274,7 @@ final class Get {
                 hedge.cancel();
                 turn.end();
                 Collections.rotate(holders, -holders.indexOf(id));
-                got(offset, bytes);
+                got(this, bytes);
                 return;
             }
             if (answer instanceof BlobAnswer.Missing) {
@@ -271,16 +286,21 @@ final class Get {
             }
         }
 
+        private boolean isLostByAllHolders() {
+            return holders.stream()
+                    .allMatch(id -> missing.contains(id) || disks.directory().isRetired(id));
+        }
+
         private void endRound() {
             // A piece that no holder gave at once must not keep others out of the window.
             turn.end();
-            boolean allLost = holders.stream()
-                    .allMatch(id -> missing.contains(id) || disks.directory().isRetired(id));
+            boolean allLost = isLostByAllHolders();
             // Holders that are slow because everybody wants their blob must not send everybody to the leader.
             boolean worthAsking = ++rounds % ROUNDS_PER_QUESTION == 0 || allLost || pending.isEmpty();
             operation.when(
                     worthAsking ? noOtherHolders(allLost) : CompletableFuture.completedFuture(false), noOthers -> {
-                        if (noOthers && allLost && !found) {
+                        // The search for another piece may have learnt of a holder meanwhile.
+                        if (noOthers && allLost && isLostByAllHolders() && !found) {
                             throw new BlobGoneException("blob " + blob.sha256() + " of " + blob.size()
                                     + " bytes is gone from every disk that held it: " + holders);
                         }
