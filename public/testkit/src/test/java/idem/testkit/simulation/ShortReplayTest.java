@@ -9,25 +9,19 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
+import idem.engine.snapshot.Paging;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One object is always busy, and the links are so slow that an epoch takes about half a second. */
 class ShortReplayTest {
     private static final int RESULTS = 300;
 
-    private final Script script = new Script(
-            Workload.sized(Grinder.class),
-            new Conditions(
-                    5,
-                    1,
-                    new HostSettings(1, 1 << 30, Script.TUNING),
-                    MS / 10,
-                    MS / 10,
-                    80 * MS,
-                    100 * MS,
-                    SECOND,
-                    0,
-                    0));
+    private static final Conditions SLOW_LINKS = new Conditions(
+            5, 1, new HostSettings(1, 1 << 30, Script.TUNING), MS / 10, MS / 10, 80 * MS, 100 * MS, SECOND, 0, 0);
+
+    private Script script = new Script(Workload.sized(Grinder.class), SLOW_LINKS);
 
     @Test
     void aShardThatMovesHasBeenFetchedBeforeItStops() {
@@ -58,6 +52,20 @@ class ShortReplayTest {
         assertThat(script.count("recoveries_from_interims")).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "8, 1"})
+    void megabytesOfChangesAreWorthAnInterimIfOtherCoresSendThem(int cores, int recoveriesFromInterims) {
+        script = new Script(Workload.sized(LargeGrinder.class), SLOW_LINKS.with(Script.TUNING.with(Paging.on(cores))));
+        awaitCommits(2);
+        long committedNs = script.cluster.timeline.nowNs();
+        script.runUntil(() -> script.cluster.timeline.nowNs() - committedNs > SECOND);
+
+        script.cluster.crash(script.machineOf("grinder"));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("recoveries_from_interims")).isEqualTo(recoveriesFromInterims);
+    }
+
     @Test
     void anInterimThatIsLostWithItsSuccessorCostsOnlyTheReplayFromTheCommit() {
         awaitCommits(2);
@@ -85,11 +93,11 @@ class ShortReplayTest {
 
         @Override
         public void wire(Wiring wiring) {
-            wiring.create("grinder", Task.class, new Worker(wiring.publisher("sum-*")))
+            wiring.create("grinder", Task.class, new Worker(wiring.publisher("sum-*"), new long[0]))
                     .run();
         }
 
-        private record Worker(Publisher results) implements Task {
+        private record Worker(Publisher results, long[] state) implements Task {
             @Override
             public void run() {
                 long value = 1;
@@ -99,9 +107,21 @@ class ShortReplayTest {
                             value = 31 * value + i;
                         }
                     }
+                    for (int i = 0; i < state.length; i++) {
+                        state[i] = value * i;
+                    }
                     results.publish("sum-" + result, Long.toString(value));
                 }
             }
+        }
+    }
+
+    /** Each result changes all of its 3 MB. */
+    public static final class LargeGrinder implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            var worker = new Grinder.Worker(wiring.publisher("sum-*"), new long[375_000]);
+            wiring.create("grinder", Grinder.Task.class, worker).run();
         }
     }
 }

@@ -59,11 +59,12 @@ final class Checkpointer {
     }
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
-    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
+    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue, long calledNs) {
         parts.tasks.setMoving(interims.isMoving());
         int epoch = standing.epoch();
         if (isCheckpointDue) {
             checkpoint(standing.checkpointEpoch());
+            interims.checkpointed(calledNs);
         } else if (interims.isDue(
                 slices.enteredNs(),
                 replayNs(),
@@ -167,7 +168,6 @@ final class Checkpointer {
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
         observeImage(endNs - startNs, image.newBytes());
-        interims.checkpointed(endNs);
         checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.post.queuedBytes());
     }
 

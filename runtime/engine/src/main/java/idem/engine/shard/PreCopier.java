@@ -18,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * costs far less than the replay that it spares. So a hub, which takes much and sends little, keeps its own replay short.
  */
 final class PreCopier {
-    /** A loss is rare, so guarding against one may take only a twentieth of a shard's time. A move is certain. */
+    /** A loss is rare, so guarding against one may take only a twentieth of a node's time. A move is certain. */
     private static final int REPLAYS_PER_COST_FOR_A_LOSS = 20;
 
+    private static final int LEAST_REPLAYS_PER_COST_FOR_A_LOSS = 4;
     private static final int REPLAYS_PER_COST_FOR_A_MOVE = 2;
 
     /** A shorter replay or fetch is small beside the time that it takes to find a loss and name new owners. */
     private static final long LEAST_WORTH_SPARING_NS = 300_000_000;
 
-    /** Quicker epochs can come often enough for any shard. */
+    /** Epochs that commit sooner after their calls can come often enough for any shard. */
     private static final long SLOW_COMMIT_NS = 250_000_000;
 
     /** About what small machines spend on sending or fetching one copy. */
@@ -62,7 +63,7 @@ final class PreCopier {
     private long snapshotNs;
     private long imagedReplayNs;
     private long imagedSteps;
-    private long checkpointedNs;
+    private long calledNs;
     private boolean commitsAreQuick;
 
     private record Sent(
@@ -85,13 +86,14 @@ final class PreCopier {
         imageBytes = bytes;
     }
 
-    void checkpointed(long nowNs) {
-        checkpointedNs = nowNs;
+    /** Hears when the last checkpoint was called for. A hub takes its own last, so the commit always follows soon after that. */
+    void checkpointed(long calledAtNs) {
+        calledNs = calledAtNs;
     }
 
     /** A shard that has done without interims for a whole epoch gives its successor up. */
     void committed(long nowNs) {
-        commitsAreQuick = nowNs - checkpointedNs < SLOW_COMMIT_NS;
+        commitsAreQuick = nowNs - calledNs < SLOW_COMMIT_NS;
         boolean needed = !moving
                 && (imagedReplayNs > 0 || isDearToFetch() || world.tuning().eagerInterims());
         follow(needed ? successor : NOBODY);
@@ -217,7 +219,14 @@ final class PreCopier {
                 ? sparedNs > REPLAYS_PER_COST_FOR_A_MOVE * costNs
                 : !commitsAreQuick
                         && sparedNs / (busy ? 2 : 1)
-                                > Math.max(LEAST_WORTH_SPARING_NS, REPLAYS_PER_COST_FOR_A_LOSS * costNs);
+                                > Math.max(LEAST_WORTH_SPARING_NS, replaysPerCostForALoss() * costNs);
+    }
+
+    /** The cost falls on one of the node's cores, and few of its shards have successors. */
+    private int replaysPerCostForALoss() {
+        return Math.max(
+                LEAST_REPLAYS_PER_COST_FOR_A_LOSS,
+                REPLAYS_PER_COST_FOR_A_LOSS / world.tuning().cores());
     }
 
     private long costNs(long bytes) {

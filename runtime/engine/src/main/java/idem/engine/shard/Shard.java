@@ -243,7 +243,7 @@ public final class Shard {
     }
 
     public void checkpointIfDue() {
-        checkpointer.takeIfDue(standing, isCheckpointDue());
+        checkpointer.takeIfDue(standing, isCheckpointDue(), calledNs);
         slices.turnToMessages();
     }
 

@@ -52,6 +52,11 @@ public record Tuning(
         return new Tuning(sliceNs, ns, pollQuantum, queueBytes, roundTrips, eagerInterims, auditsIdleObjects, paging);
     }
 
+    /** Returns how many of the node's cores may help with an image. */
+    public int cores() {
+        return paging.threads();
+    }
+
     /** Returns the size at which a result is cut as it is appended to, which is smaller in a small heap. */
     public int chunkBytes() {
         return Math.clamp(queueBytes, 1, ChunkedBlob.CHUNK_BYTES);
