@@ -295,7 +295,7 @@ public final class ClusterSimulation {
             case Entry.Suspect _ -> "verdicts";
             case Entry.Revive _ -> "revivals";
             case Entry.Forget _ -> "nodes forgotten";
-            case Entry.Move _ -> "repairs";
+            case Entry.MoveAll _ -> "repairs";
             case Entry.Advance(long _, RunCommand.SecureFallback _) -> "fallbacks secured";
             case Entry.Trim _ -> "trims";
             case Entry.Advance(long _, RunCommand.Keep _) -> "records of chunks";

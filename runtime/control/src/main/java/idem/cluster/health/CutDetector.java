@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns accusations into verdicts, for one term of a leader. A node is suspected if it leaves a challenge unanswered, for
@@ -34,6 +36,11 @@ final class CutDetector {
     private static final long[] GRACE_MS = {8_000, 2_000, 0};
 
     private static final int ENOUGH_JUDGES = GRACE_MS.length - 1;
+
+    /** A rack returns a few nodes at a time, and each revival sends a view to every node. */
+    private static final long REVIVAL_GAP_MS = 400;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CutDetector.class);
 
     private final class Case {
         final NodeRecord node;
@@ -76,6 +83,7 @@ final class CutDetector {
     /** When a crowd's time is up. It never comes sooner, or the last to answer would be suspected as the first did. */
     private long crowdDueMs;
 
+    private long revivalDueMs;
     private boolean committing;
     private boolean closed;
 
@@ -180,6 +188,12 @@ final class CutDetector {
                 .filter(node -> members.containsKey(node) && !isLive(node))
                 .toList();
         if (!failed.isEmpty()) {
+            LOG.info(
+                    "nodes that have not answered: {}; the first was challenged {} ms ago, and most others answer within {} ms",
+                    failed.size(),
+                    Duration.ofNanos(loop.nanoTime() - failed.getFirst().sinceNs)
+                            .toMillis(),
+                    baselineProbes.usualDelayMs(nowMs));
             commit(new Entry.Suspect(
                     failed.stream().map(open -> open.node.node()).toList()));
             if (failed.stream().anyMatch(open -> open.weight() == 0)) {
@@ -187,8 +201,13 @@ final class CutDetector {
             }
             return;
         }
+        if (nowMs < revivalDueMs) {
+            answered.retainAll(returned);
+            return;
+        }
         answered.clear();
         if (!returned.isEmpty()) {
+            revivalDueMs = nowMs + REVIVAL_GAP_MS;
             commit(new Entry.Revive(returned));
         }
     }

@@ -77,6 +77,9 @@ final class Coordinators {
     /** What the loop has yet to look at. Only the latest matters. */
     private final AtomicReference<@Nullable Facts> pending = new AtomicReference<>();
 
+    /** The same for the accused, who change every few milliseconds while a cut is being found. */
+    private final AtomicReference<@Nullable Set<Integer>> pendingAccused = new AtomicReference<>();
+
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
@@ -132,9 +135,15 @@ final class Coordinators {
 
     /** May be called from any thread. */
     void accused(Set<Integer> nodes) {
-        execute(() -> List.copyOf(byRun.entrySet())
+        if (pendingAccused.getAndSet(nodes) == null) {
+            execute(() -> warnOf(Objects.requireNonNull(pendingAccused.getAndSet(null))));
+        }
+    }
+
+    private void warnOf(Set<Integer> accused) {
+        List.copyOf(byRun.entrySet())
                 .forEach(run ->
-                        guarded(run.getKey(), () -> run.getValue().coordinator().accused(nodes))));
+                        guarded(run.getKey(), () -> run.getValue().coordinator().accused(accused)));
     }
 
     /** May be called from any thread. */

@@ -48,6 +48,7 @@ public final class Leadership implements BlobCatalogue {
     private final CurrentPolicy policy;
     private final BlobTracker blobs = new BlobTracker();
     private final CopyCensus census;
+    private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
     private final RunQueue queue;
@@ -90,6 +91,7 @@ public final class Leadership implements BlobCatalogue {
         this.clock = new AwakeClock(loop.nanoTime());
         this.policy = new CurrentPolicy(term, calls.era().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
+        this.moves = new MoveBatcher(term);
         this.confirmations = new SaveConfirmer(term, holders, policy);
         this.seats = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
@@ -231,7 +233,7 @@ public final class Leadership implements BlobCatalogue {
 
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
-        return term.commit(new Entry.Move(sha256, holders));
+        return moves.record(new Entry.Move(sha256, holders));
     }
 
     @Override

@@ -58,6 +58,9 @@ public sealed interface Entry {
     @Tag(7)
     record Move(@Tag(1) String sha256, @Tag(2) List<Integer> holders) implements Entry {}
 
+    @Tag(22)
+    record MoveAll(@Tag(1) List<Move> moves) implements Entry {}
+
     /** Takes a disk off the record of some blobs, since it is about to drop its surplus copies of them. */
     @Tag(21)
     record Trim(@Tag(1) int disk, @Tag(2) Set<String> hashes) implements Entry {}

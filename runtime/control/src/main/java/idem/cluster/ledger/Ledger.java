@@ -73,7 +73,8 @@ public record Ledger(
             case Entry.Unanswered silent -> with(roster.missing(silent.nodes()));
             case Entry.Submit submit -> submit(submit);
             case Entry.Advance advance -> advance(advance);
-            case Entry.Move move -> new Ledger(next, era, lastRun, roster, runs, move(move), pieces, deletions);
+            case Entry.Move move -> move(List.of(move));
+            case Entry.MoveAll all -> move(all.moves());
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
@@ -379,8 +380,12 @@ public record Ledger(
                 .count();
     }
 
-    private Map<String, List<Integer>> move(Entry.Move move) {
-        return sharedMoves().plus(move.sha256(), move.holders());
+    private Ledger move(List<Entry.Move> moves) {
+        PMap<String, List<Integer>> nextMoved = sharedMoves();
+        for (Entry.Move move : moves) {
+            nextMoved = nextMoved.plus(move.sha256(), move.holders());
+        }
+        return new Ledger(version + 1, era, lastRun, roster, runs, nextMoved, pieces, deletions);
     }
 
     /** Versions of the ledger share this map, so a change to it takes logarithmic time. */

@@ -1,0 +1,75 @@
+package idem.testkit.cluster;
+
+import static idem.testkit.cluster.Scene.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.engine.run.RunState;
+import idem.engine.run.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What a fault costs the leader and the run, once it has been found. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoveryCostTest {
+    private static final long SEED = Long.getLong("idem.seed", 1);
+
+    @Test
+    void aCutThatTakesTwoVotersAddsFewEntriesToTheLog() {
+        var scene = new Scene(Periods.on(8, 3000), 100, SEED);
+        scene.await("many results", 60, () -> run(scene).results().size() >= 200);
+        List<Server> victims = new ArrayList<>(scene.spares().subList(0, 18));
+        victims.addAll(scene.followers().subList(0, 2));
+
+        scene.world.partition(victims, seconds(8));
+        scene.pass(12);
+
+        assertThat(scene.world.history.ledger().moved()).hasSizeGreaterThanOrEqualTo(200);
+        assertThat(scene.world.coverage.of("repairs")).isBetween(1L, 20L);
+        assertThat(serversOf(scene, NodeRecord::isLive)).hasSize(100);
+        assertThat(scene.world.coverage.of("revivals")).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aRunGoesOnSoonAfterACutThatTookAShardWithAllItsHolders() {
+        var scene = new Scene(Periods.on(16, 3000), 64, SEED);
+        scene.await("a commit", 60, () -> run(scene).committedEpoch() > 0);
+        List<Server> victims = run(scene).course().shards().stream()
+                .map(shard -> serversOf(scene, node -> ownsOrHolds(node, shard)))
+                .filter(scene.spares()::containsAll)
+                .findFirst()
+                .orElseThrow();
+
+        scene.world.partition(victims, seconds(8));
+        scene.pass(4);
+        int saved = run(scene).results().size();
+        scene.pass(4);
+
+        assertThat(run(scene).results()).hasSize(saved);
+        double tookS =
+                scene.await("the next result", 3, () -> run(scene).results().size() > saved);
+        System.out.printf(Locale.ROOT, "the next result came %.2f s after the cut%n", tookS);
+    }
+
+    private static boolean ownsOrHolds(NodeRecord node, ShardRecord shard) {
+        return node.node() == shard.owner().node()
+                || shard.checkpoint().stream()
+                        .anyMatch(layer -> layer.blob().holders().contains(node.disk()));
+    }
+
+    private static List<Server> serversOf(Scene scene, Predicate<NodeRecord> which) {
+        return scene.world.history.ledger().roster().disks().stream()
+                .filter(which)
+                .map(node -> scene.world.serverAt(node.address()))
+                .toList();
+    }
+
+    private static RunState run(Scene scene) {
+        return scene.world.history.run().orElseThrow();
+    }
+}
