@@ -10,9 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a fault costs the leader and the run, once it has been found. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -54,6 +57,50 @@ class RecoveryCostTest {
         double tookS =
                 scene.await("the next result", 3, () -> run(scene).results().size() > saved);
         System.out.printf(Locale.ROOT, "the next result came %.2f s after the cut%n", tookS);
+    }
+
+    @Test
+    void whileMachinesKeepGoingARunDoesNotWaitForTheVerdictOnTheNext() {
+        Scene scene = afterLosses(2);
+        Server victim = anOwner(scene);
+
+        scene.world.replace(victim);
+        scene.await("the recovery", 0.65, () -> run(scene).recoveries() == 3);
+
+        assertThat(scene.verdicts.cover(List.of(victim))).isFalse();
+        scene.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "2, 1"})
+    void briefPausesCostOneReplayAtMostAndOnlyAfterASeriesOfLosses(int losses, int wrongGuesses) {
+        Scene scene = afterLosses(losses);
+
+        for (int pause = 0; pause < 5; pause++) {
+            scene.world.pause(anOwner(scene), seconds(0.6));
+            scene.pass(1);
+        }
+
+        assertThat(scene.verdicts.entries()).isEqualTo(losses);
+        assertThat(run(scene).recoveries()).isEqualTo(losses + wrongGuesses);
+        scene.finish();
+    }
+
+    private static Scene afterLosses(int losses) {
+        var scene = new Scene(Periods.on(16, 200), 16, SEED);
+        for (int loss = 0; loss < losses; loss++) {
+            scene.world.replace(anOwner(scene));
+            scene.pass(2);
+        }
+        return scene;
+    }
+
+    private static Server anOwner(Scene scene) {
+        List<Integer> owners = IntStream.of(run(scene).course().nodes()).boxed().toList();
+        return scene.spares().stream()
+                .filter(serversOf(scene, node -> owners.contains(node.node()))::contains)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static boolean ownsOrHolds(NodeRecord node, ShardRecord shard) {

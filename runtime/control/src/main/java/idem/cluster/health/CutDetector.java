@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +75,7 @@ final class CutDetector {
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
 
     private final BaselineProbes baselineProbes = new BaselineProbes();
+    private final Warnings warnings = new Warnings();
     private final Set<Integer> answered = new LinkedHashSet<>();
     private final Map<Integer, NodeRecord> members = new HashMap<>();
     private List<NodeRecord> records = List.of();
@@ -93,6 +95,12 @@ final class CutDetector {
         loop = transport.loop();
 
         tick();
+    }
+
+    void hear(HealthMessage.Warning warning) {
+        if (isLive(warning.judge())) {
+            warnings.hear(warning, nowMs);
+        }
     }
 
     void hear(HealthMessage.Accusation accusation) {
@@ -129,6 +137,7 @@ final class CutDetector {
             baselineProbes.heard(nowMs - ended.sinceMs);
         }
         answered.add(answer.node());
+        warnings.clear(answer.node());
         baselineProbes.strikeOff(answer.node(), true, nowMs);
         long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
         windows.computeIfAbsent(answer.node(), _ -> new AdaptiveTimeout(LEAST_WINDOW_MS, loop))
@@ -173,8 +182,10 @@ final class CutDetector {
     }
 
     private void warnOfAccused() {
-        Set<Integer> latest = casesThatAre(open -> open.weight() == ENOUGH_JUDGES).stream()
-                .map(open -> open.node.node())
+        Set<Integer> latest = Stream.concat(
+                        casesThatAre(open -> open.weight() == ENOUGH_JUDGES).stream()
+                                .map(open -> open.node.node()),
+                        warnings.nodesMissedBy(ENOUGH_JUDGES, nowMs).filter(this::isLive))
                 .collect(Collectors.toSet());
         if (!latest.equals(accused)) {
             accused = latest;

@@ -9,6 +9,7 @@ import idem.cluster.transport.Peer;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,9 @@ final class FailureDetector {
     static final long SPREAD_MS = REPEAT_MS + 2 * TICK_MS;
 
     static final long LEAST_TIMEOUT_MS = 600;
+
+    /** The leader is warned up to this long before an accusation. */
+    static final long WARNING_MS = 400;
     /** A node whose connection was reset may have lost all of them, and a small machine needs this long to open them again. */
     private static final long RECONNECTING_MS = 2_500;
 
@@ -54,6 +58,7 @@ final class FailureDetector {
         long noticedPauseMs;
         int noticeTicksLeft;
         boolean refused;
+        boolean warned;
         boolean accused;
         /** Whether the last probe between the two was that node's. */
         boolean probesFirst;
@@ -73,6 +78,7 @@ final class FailureDetector {
     private final Health.Listener listener;
     private final LongSupplier comingPauseMs;
     private final AdaptiveTimeout timeout;
+    private final AdaptiveTimeout warningTimeout;
     /** When each other voter last said that it misses the leader. */
     private final Map<Address, Long> secondedMs = new HashMap<>();
 
@@ -91,6 +97,7 @@ final class FailureDetector {
         duties = first;
         loop = transport.loop();
         timeout = new AdaptiveTimeout(LEAST_TIMEOUT_MS, loop);
+        warningTimeout = new AdaptiveTimeout(LEAST_TIMEOUT_MS - WARNING_MS, loop);
         tickedNs = loop.nanoTime();
         follow(first);
         loop.every(this::tickLength, this::tick);
@@ -192,6 +199,7 @@ final class FailureDetector {
         for (Watch watch : watches.values()) {
             news |= review(watch);
         }
+        warnOfSilence();
         if (duties.self().isLive() && !missesAnyone() && !isOutOfTouch()) {
             contentMs = nowMs;
         } else if (news || isRepeatDue(nowMs - contentMs)) {
@@ -228,11 +236,14 @@ final class FailureDetector {
     private boolean review(Watch watch) {
         long bytes = bytesFrom(watch.node);
         if (bytes != watch.bytes) {
-            timeout.observe(nowMs < watch.excusedUntilMs ? 0 : watch.lateMs());
+            long lateMs = nowMs < watch.excusedUntilMs ? 0 : watch.lateMs();
+            timeout.observe(lateMs);
+            warningTimeout.observe(lateMs);
             watch.noticeTicksLeft = Math.max(0, watch.noticeTicksLeft - 1);
             watch.bytes = bytes;
             watch.quietMs = 0;
             watch.refused = false;
+            watch.warned = false;
             watch.accused = false;
             heardAnyoneMs = nowMs;
             return false;
@@ -242,16 +253,37 @@ final class FailureDetector {
             watch.probesFirst = false;
             probe(watch.node.address());
         }
-        boolean due = !watch.accused
-                && nowMs >= watch.excusedUntilMs
-                && watch.lateMs() >= timeout.millis()
-                && watch.lateMs()
+        boolean due = !watch.accused && isOverdueIn(0, watch);
+        watch.accused |= due;
+        return due;
+    }
+
+    private boolean isOverdueIn(long aheadMs, Watch watch) {
+        long lateMs = watch.lateMs() + aheadMs;
+        return nowMs + aheadMs >= watch.excusedUntilMs
+                && lateMs >= timeout.millis()
+                && lateMs
                         >= transport
                                 .roundTrips()
                                 .allowance(watch.node.address())
                                 .toMillis();
-        watch.accused |= due;
-        return due;
+    }
+
+    private void warnOfSilence() {
+        List<Integer> silent = new ArrayList<>();
+        for (Watch watch : watches.values()) {
+            if (!watch.warned
+                    && !watch.accused
+                    && watch.lateMs() >= warningTimeout.millis()
+                    && isOverdueIn(WARNING_MS, watch)) {
+                watch.warned = true;
+                silent.add(watch.node.node());
+            }
+        }
+        if (!silent.isEmpty()) {
+            byte[] warning = new HealthMessage.Warning(duties.self().node(), silent).encode();
+            transport.sendEveryWay(duties.leader().address(), Service.HEALTH, warning);
+        }
     }
 
     private void complain() {

@@ -31,7 +31,7 @@ public final class Health implements LinkListener {
     public interface Court {
         Roster roster();
 
-        /** Hears which live nodes several judges accuse, whenever that changes. They have yet to fail a challenge. */
+        /** Hears which live nodes several judges accuse or are about to, whenever that changes. They have yet to fail a challenge. */
         void accused(Set<Integer> nodes);
 
         /** Completes once the roster shows the verdict, or it has been given up on. */
@@ -121,6 +121,7 @@ public final class Health implements LinkListener {
                             detector != null && detector.missesAnyone());
                 }
             }
+            case HealthMessage.Warning warning -> asLeader(leader -> leader.hear(warning));
             case HealthMessage.Accusation accusation -> asLeader(leader -> leader.hear(accusation));
             case HealthMessage.Answer answer -> asLeader(leader -> leader.hear(answer));
             case HealthMessage.Appeal appeal -> asLeader(leader -> leader.hear(appeal));

@@ -15,6 +15,9 @@ sealed interface HealthMessage {
     /** To its judges, from a node that may soon stand still for so long, as in a full collection of a large heap. */
     record Notice(long pauseMs) implements HealthMessage {}
 
+    /** From a judge to the leader, shortly before it would accuse some nodes. It is not repeated, and counts towards no verdict. */
+    record Warning(int judge, List<Integer> silent) implements HealthMessage {}
+
     /**
      * From a judge to the leader. A judge that hears nobody at all names only itself.
      *

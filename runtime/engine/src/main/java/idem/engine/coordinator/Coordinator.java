@@ -1,5 +1,7 @@
 package idem.engine.coordinator;
 
+import static java.util.function.Predicate.not;
+
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,12 +156,7 @@ public final class Coordinator {
             return;
         }
 
-        if (known != null && absent.size() != pool.suspected().size()) {
-            known.rebalancer().hearOfFault(nanoClock.getAsLong());
-        }
-        if (pool.see(members, absent)) {
-            broadcaster.forgetLostNodes();
-        }
+        see(members, absent);
         ExecutionState course = state.course();
         latestCourse = course;
         if (known == null || course.epoch() > known.epoch().number()) {
@@ -240,6 +238,7 @@ public final class Coordinator {
      * many for a rack, the cluster is probably overloaded, and must not be given more to do.
      */
     public synchronized void accused(Set<Integer> nodes) {
+        churn.accused(nodes, nanoClock.getAsLong());
         if (known != null) {
             mover.accused(known, nodes);
         }
@@ -253,6 +252,18 @@ public final class Coordinator {
         long nowNs = nanoClock.getAsLong();
         Optional<BlockedReason> withheld = results.holdup(nowNs);
         return outage.holdup(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
+    }
+
+    private void see(List<Member> members, List<Member> absent) {
+        churn.see(members, nanoClock.getAsLong());
+        List<Member> away = Stream.concat(absent.stream(), members.stream().filter(churn::presumesLost))
+                .toList();
+        if (known != null && away.size() != pool.suspected().size()) {
+            known.rebalancer().hearOfFault(nanoClock.getAsLong());
+        }
+        if (pool.see(members.stream().filter(not(churn::presumesLost)).toList(), away)) {
+            broadcaster.forgetLostNodes();
+        }
     }
 
     private void hear(EpochContext now, int node, Report.Status status) {
