@@ -28,6 +28,12 @@ final class CheckpointScheduler {
     /** Enough to restore a shard and replay that much. */
     private static final long RECOVERY_NS = 2_500_000_000L;
 
+    /** Three copies of a larger replay take a link seconds. */
+    private static final long LARGE_REPLAY_BYTES = 128 << 20;
+
+    /** A replay that takes longer is held up by something else than its bytes. */
+    private static final long LARGE_REPLAY_NS = 10_000_000_000L;
+
     private static final long USUAL_LEAST_REST_NS = 1_500_000_000;
 
     /** With little to replay, a rest is so many times the checkpoints' stall, within limits set by the time they took. */
@@ -59,6 +65,7 @@ final class CheckpointScheduler {
     private long earliestWhileAheadNs;
     private long latestNs;
     private boolean putOff;
+    private long replayedByNs;
 
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
@@ -70,6 +77,7 @@ final class CheckpointScheduler {
         earliestNs = nowNs + USUAL_LEAST_REST_NS;
         earliestWhileAheadNs = earliestNs;
         latestNs = earliestNs;
+        replayedByNs = nowNs;
     }
 
     /** Hears whether the run is so large that some of its hubs have machines to themselves. The more cores a node has, the less a checkpoint holds it up. */
@@ -130,10 +138,19 @@ final class CheckpointScheduler {
      */
     void lost(long nowNs) {
         budget.lost(nowNs);
+        replayedByNs = nowNs + LARGE_REPLAY_NS;
         if (!putOff) {
             putOff = true;
             earliestNs = nowNs + RECOVERY_NS;
         }
+    }
+
+    /**
+     * Says whether even checkpoints that are due should wait for a replay of about this size. They could not commit before
+     * it had arrived, and would have to store whatever came after its receivers' snapshots.
+     */
+    boolean yieldsToReplay(long bytes, long nowNs) {
+        return bytes > LARGE_REPLAY_BYTES && nowNs - replayedByNs < 0;
     }
 
     boolean isDue(long nowNs) {

@@ -340,7 +340,9 @@ public final class Coordinator {
     /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        boolean due = seemsOver || churn.wantsCheckpoint() || now.epoch().isUrgent() || scheduler.isDue(nowNs);
+        boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
+        boolean due =
+                seemsOver || now.epoch().isUrgent() || (!yields && (churn.wantsCheckpoint() || scheduler.isDue(nowNs)));
         boolean mayMove = !results.isWithholding() && !(due && movedSinceCommit(now.course()));
         boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {

@@ -64,6 +64,14 @@ final class NodePool {
         return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
     }
 
+    /** Estimates how much is sent again when one node is lost. */
+    long meanInflowBytes() {
+        return (long) statuses.values().stream()
+                .mapToLong(status -> status.exposure().inflowBytes())
+                .average()
+                .orElse(0);
+    }
+
     List<Member> live() {
         return live;
     }

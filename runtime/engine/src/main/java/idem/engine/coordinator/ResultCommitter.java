@@ -108,6 +108,10 @@ final class ResultCommitter {
         return receipts.saved();
     }
 
+    boolean awaitsReplays() {
+        return !gate.isOpen();
+    }
+
     boolean isWithholding() {
         return gate.isWithholding();
     }

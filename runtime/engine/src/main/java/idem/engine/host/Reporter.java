@@ -7,6 +7,7 @@ import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.WorkAtRisk;
 import idem.engine.run.Progress;
+import idem.engine.shard.Inflow;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -193,7 +194,11 @@ final class Reporter {
 
     /** A shard that has yet to hear of a commit would overstate its part. */
     private WorkAtRisk exposureOf(Collection<ShardRunner> runners) {
-        WorkAtRisk exposure = WorkAtRisk.NONE;
+        WorkAtRisk exposure = WorkAtRisk.NONE.withInflow(runners.stream()
+                .map(ShardRunner::inflow)
+                .filter(Objects::nonNull)
+                .mapToLong(Inflow::remoteBytes)
+                .sum());
         for (ShardRunner runner : runners) {
             exposure = exposure.plus(
                     runner.isYetToTrim(standing.epoch()) ? 0 : runner.status().exposureNs());

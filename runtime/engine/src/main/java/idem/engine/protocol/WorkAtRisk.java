@@ -4,17 +4,22 @@ package idem.engine.protocol;
  * The work that some shards have done since their committed checkpoints, and would do again if they were lost.
  *
  * @param longestNs that of the shard that has done most
+ * @param inflowBytes what other nodes have sent them in that time, and would send again
  * @param ahead whether any of them has tasks that nobody awaits yet, which would keep its core busy during a replay elsewhere
  */
-public record WorkAtRisk(long longestNs, long totalNs, boolean ahead) {
-    public static final WorkAtRisk NONE = new WorkAtRisk(0, 0, false);
+public record WorkAtRisk(long longestNs, long totalNs, long inflowBytes, boolean ahead) {
+    public static final WorkAtRisk NONE = new WorkAtRisk(0, 0, 0, false);
 
     public WorkAtRisk plus(long shardNs) {
-        return new WorkAtRisk(Math.max(longestNs, shardNs), totalNs + shardNs, ahead);
+        return new WorkAtRisk(Math.max(longestNs, shardNs), totalNs + shardNs, inflowBytes, ahead);
+    }
+
+    public WorkAtRisk withInflow(long bytes) {
+        return new WorkAtRisk(longestNs, totalNs, bytes, ahead);
     }
 
     public WorkAtRisk whileAhead() {
-        return new WorkAtRisk(longestNs, totalNs, true);
+        return new WorkAtRisk(longestNs, totalNs, inflowBytes, true);
     }
 
     /** Estimates how long so many {@code cores} would need for it. A shard can use only one. */
