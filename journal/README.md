@@ -58,6 +58,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
 - [successors](successors.md): sending changes to another node's memory, and starting it before the verdict; five designs, all built and measured.
 - [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
+- [what-faults-cost-at-scale](what-faults-cost-at-scale.md): the faults of `night` and `million` one by one, and recovering before a verdict while machines keep going.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.

@@ -1,0 +1,60 @@
+# What faults cost at scale
+
+**Problem.** Under the standard faults, [`night` on 499 machines](night-on-600.md#second-series) took 34 to 54 s, and 69 s of [`million`'s path](million-on-64.md#second-run) were failovers, fetches and replays.
+We had only the clients' traces, and laid each fault beside them.
+
+## `night`
+| fault | the path waited | results paused |
+| --- | --- | --- |
+| the busiest book's node is wiped | nothing that the trace names | |
+| a pause | 0.9 to 1.0 s for the verdict | 1.5 to 1.7 s |
+| the leader is killed | nothing | 1.0 to 1.5 s |
+| the cut | 2.1 and 2.6 s for new owners, and once 14.5 s for a fetch | 3.2 s, and 17 s |
+| the group's node is killed, 2 s after the cut has ended | 3.6 s for a new owner | 1.9 s |
+
+So the faults of the first 30 s cost the run about a second, and those that follow the leader's death are the dear ones. In the simulator, on 499 nodes, those two took 1.14 and 0.04 s.
+It charges nothing for the leader's own code, so we measured that on the real clock. It was three times the usual for the 1.5 s after the verdict, because of **763 entries that each recorded one repaired result**.
+Two voters had been replaced, and their successors need a copy of most results. On the machines that falls to one core, in code that has never run there, and up to 256 such entries could be ahead of a recovery's.
+
+| change | measured alone, in the simulator |
+| --- | --- |
+| Repairs are recorded many to an entry (`leader/MoveBatcher`). | At most 20 entries in place of 408, on 100 nodes. |
+| Nodes are revived at most every 0.4 s. | Fifty had returned in 13 entries within a second, whose views took two thirds of the leader's core. |
+| Coordinators hear only the latest list of the accused. | Not measured. Each list had cost a placement. |
+
+**The long fetch.** When a cut takes a shard's node and its three holders, as one in twenty does at this size, the run must wait it out. With the earlier fix to `store/Get`, the simulated run goes on 1.1 to 1.4 s after such a cut.
+A fourth copy would make that one in 200, for a third more bytes in every checkpoint. We left it at three.
+
+**Tried and dropped.** After a recovery, results wait up to 0.5 s for each host's next report. Reporting at once showed no gain on 400 simulated nodes (0.5 s against 0.4), and would not shorten a run, since objects go on meanwhile.
+
+## `million`
+**Hubs took no interims.** The group was killed four times, and each time published again from 7 to 15 periods back. The busiest book was replayed for 1.5 to 2.3 s, though its successor had its checkpoint. We found two wrong decisions by reading.
+- An interim had to spare twenty times its cost, as on a node of one core. Four megabytes then needed seconds of work. That factor is now divided by the node's cores, down to four.
+- A shard took none while commits came within 250 ms of its checkpoint. A hub waits for its trough, and so tends to be the last. The time now counts from the call.
+
+**Fetches took 1.8 to 3.0 s after three of the four cuts.** A blob came one MiB at a time, in turn with the repairs that the same cut had begun. A run's fetch now asks for eight pieces at once, and a repair for one.
+Two searches of one blob could then take it for gone, if one had just learnt of its new holder. A test covers that.
+
+**Checkpoints fell into replays.** A call came 2.5 s after a loss, or at once after a second one. Restored shards then took theirs before their senders' logs had come, so those logs were stored too, three times, over the links that the replay needed.
+On 32 machines, half of `million` made three such calls, suspected four healthy nodes, and committed nothing for over 35 s. While a node's inflow since the last commit is over 128 MiB, a call now waits until the replays agree, for 10 s at most, unless memory is short.
+
+| not built | why |
+| --- | --- |
+| Pacing a replay by credit | [It can deadlock a merge](spilling-the-logs.md#what-else-the-heaps-limit-had-bounded), and these replays were too slow, not too fast. |
+| Abandoning a round whose survivors would have much to store for the lost | By arithmetic, one node's inflow is less than a new round would store. |
+| Letting restored shards join the round that is under way | It would store nothing extra, but changes what a commit means. It is the next thing to try. |
+
+## A worker every 2 s
+A silent machine stops the run for a second, and [shorter timeouts would evict healthy nodes](partial-commits.md#why-a-worker-every-2-s-still-misses-15-times). But a run need not wait for the cluster's verdict, since two copies of a shard do no harm.
+[Acting on every accusation](successors.md#starting-before-the-verdict) had fed an overload. So judges now warn the leader 0.4 s before they accuse, and a run acts on a warning only after two losses within 7 s, and once for each confirmed loss.
+
+`RentedTimesTest` with 400 periods and seed 1, one run each:
+
+| | time, against 25.9 s | longest wait |
+| --- | --- | --- |
+| before | 2.21 | 1.7 s |
+| **acting on warnings** | 1.81 | 1.4 s |
+| that, and a search for moves is put off only once | 1.75 | 1.3 s |
+| that, and lost shards go to new nodes as readily as to warm ones | 2.41 | 1.0 s |
+
+New owners now come 0.3 to 0.5 s after the loss, not 0.8 to 1.0. The rest is replays, and shards that crowd onto 16 to 20 of the 24 nodes. The last two rows were meant for that, and gained too little to keep.
