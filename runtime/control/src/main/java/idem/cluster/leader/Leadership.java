@@ -49,6 +49,7 @@ public final class Leadership implements BlobCatalogue {
     private final CurrentPolicy policy;
     private final BlobTracker blobs = new BlobTracker();
     private final CopyCensus census;
+    private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
     private final RunQueue queue;
@@ -93,6 +94,7 @@ public final class Leadership implements BlobCatalogue {
         this.clock = new AwakeClock(loop.nanoTime());
         this.policy = new CurrentPolicy(term, calls.era().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
+        this.moves = new MoveBatcher(term);
         this.confirmations = new SaveConfirmer(term, holders, policy);
         this.seats = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
@@ -248,7 +250,7 @@ public final class Leadership implements BlobCatalogue {
 
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {
-        return term.commit(new Entry.Move(sha256, holders));
+        return moves.record(new Entry.Move(sha256, holders));
     }
 
     @Override
