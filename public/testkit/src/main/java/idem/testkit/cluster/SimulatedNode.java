@@ -167,7 +167,7 @@ final class SimulatedNode implements Machine {
     }
 
     private Verdict replay(byte[] sample, int node) {
-        Verdict verdict = Replays.judge(sample, world.layout.loadedOn(node), () -> false);
+        Verdict verdict = Replays.judge(sample, world.layout.loadedOn(node), () -> false, () -> 0);
         world.coverage.add("stretches replayed", verdict.same());
         return verdict.costing(REPLAY_NS, 0);
     }

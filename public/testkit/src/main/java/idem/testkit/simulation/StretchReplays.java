@@ -27,14 +27,18 @@ final class StretchReplays {
         if (samples.size() <= Math.min(timeline.nowNs() / RENEWED_NS, MOST_SAMPLES)) {
             // With a clock of its own, it ends some stretches within turns, and takes nothing from the schedule's dice.
             var ticks = new AtomicLong();
-            samples.add(new Sample(() -> ticks.addAndGet(2_000), Timeline.SECOND));
+            samples.add(
+                    new Sample(() -> ticks.addAndGet(2_000), new Sample.Limits(Timeline.SECOND, 500_000, List.of())));
         }
         return samples.getLast();
     }
 
     void judge(LoadedProgram program, Coverage coverage, Consumer<String> breach) {
         for (Sample sample : samples) {
-            for (Stretch stretch : Sample.decode(sample.take())) {
+            List<Stretch> stretches = Sample.decode(sample.take()).stream()
+                    .flatMap(recorded -> recorded.stretches().stream())
+                    .toList();
+            for (Stretch stretch : stretches) {
                 Finding finding = Replays.replay(stretch, program, () -> false);
                 switch (finding.kind()) {
                     case SAME -> coverage.count("stretches replayed");

@@ -193,7 +193,7 @@ public final class Coordinator {
             }
         }
         if (spotChecks != null && !course.ended()) {
-            spotChecks.advance(known.epoch().owners(), nanoClock.getAsLong());
+            spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
         decide(known);
         mover.chooseBorrowers(known);

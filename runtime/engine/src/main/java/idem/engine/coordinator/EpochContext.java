@@ -5,9 +5,11 @@ import idem.engine.ports.Member;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.RunState;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The state with which the open epoch began, and what is derived from it for as long as that epoch is open.
@@ -22,6 +24,12 @@ record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, R
 
     boolean isPlaced() {
         return !epoch.owners().contains(Owner.NOBODY.node());
+    }
+
+    SpotChecks.Duties duties() {
+        Set<Integer> hubs =
+                Arrays.stream(nodes).skip(state.line().firstHub()).boxed().collect(Collectors.toSet());
+        return new SpotChecks.Duties(epoch.owners(), hubs, views.dedicated());
     }
 
     boolean hasOwnersOutside(List<Member> members) {

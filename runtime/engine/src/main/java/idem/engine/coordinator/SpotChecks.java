@@ -4,17 +4,21 @@ import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.replay.Sample;
 import idem.engine.replay.Verdict;
 import idem.engine.run.RunState;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +26,23 @@ import org.jspecify.annotations.Nullable;
  * of the run's CPU time. The other is a share of the clock, since a run may have to wait for any node that is held up. The
  * coordinator calls it under its own lock.
  *
- * <p>A replaying process is dear to start, so all nodes share one, and a second checks that one's machine. They are on voters,
- * which run no shards in a large cluster.
+ * <p>A replaying process is dear to start, so all nodes share one, and a second checks that one's machine. They start where
+ * the run misses a core least, which in a large cluster is on voters without shards.
  */
 public final class SpotChecks {
     /** What a run must have set aside before it may start a process. */
     private static final long START_NS = 400_000_000;
 
     /** Of the clock, no more than this can be saved up, and so be spent at once. */
-    private static final long MOST_SAVED_NS = 200_000_000;
+    private static final long MOST_SAVED_NS = 400_000_000;
+
+    /** With less than this left of either budget, the classes that have had least of it go first. */
+    private static final long SHORT_NS = 200_000_000;
+
+    /** For each class, a round of all the nodes may spend this on recording. So the more wait for a node, the less it is held up. */
+    private static final long RECORDING_PER_ROUND_NS = 24_000_000;
+
+    private static final long LEAST_RECORDING_NS = 500_000;
 
     private static final long LEAST_CALL_NS = 20_000_000;
     private static final long MOST_CALL_NS = 2_000_000_000;
@@ -57,13 +69,17 @@ public final class SpotChecks {
      * @param checks a share of the time that shards have had workers, for recording and replaying
      * @param starts another, for starting processes
      * @param delay a share of the clock, for which nodes with shards may be held up
+     * @param graceNs how long the run must have gone on before a process may start beside shards, so that none does in a short run
      */
-    public record Budget(double checks, double starts, double delay) {
-        public static final Budget USUAL = new Budget(0.01, 0.02, 0.02);
+    public record Budget(double checks, double starts, double delay, long graceNs) {
+        public static final Budget USUAL = new Budget(0.01, 0.02, 0.02, 5_000_000_000L);
 
         /** For a run that exists only to exercise the checks. */
-        public static final Budget ENDLESS = new Budget(1e4, 1e4, 1e4);
+        public static final Budget ENDLESS = new Budget(1e4, 1e4, 1e4, 0);
     }
+
+    /** The nodes that have shards, those of them that have hubs, and those that are kept for the heaviest hubs. */
+    record Duties(Set<Integer> owners, Set<Integer> hubs, List<Integer> dedicated) {}
 
     private final Network network;
     private final NodePool pool;
@@ -72,6 +88,8 @@ public final class SpotChecks {
     private final Random chance;
     private final List<Integer> leftInRound = new ArrayList<>();
     private final Set<Integer> started = new HashSet<>();
+    private final Map<Integer, ClassAccounts> accounts = new HashMap<>();
+    private final long sinceNs;
     private long workNs;
     private long checksNs;
     private long startsNs;
@@ -88,6 +106,7 @@ public final class SpotChecks {
         this.machines = machines;
         this.budget = budget;
         chance = new Random(nowNs);
+        sinceNs = nowNs;
         advancedNs = nowNs;
         // So an answer to another coordinator does not pass for one to this.
         check = nowNs;
@@ -110,6 +129,9 @@ public final class SpotChecks {
         isUnderWay &= replayed.check() != check;
         checksNs += replayed.overheadNs() + verdict.cpuNs();
         startsNs += verdict.startNs();
+        if (verdict.startNs() == 0) {
+            accountsOf(replayed.source()).charge(verdict.classes());
+        }
         delayLeftNs -= replayed.overheadNs()
                 + (owners.contains(checker)
                         ? verdict.cpuNs() / pool.coresByNode().getOrDefault(checker, 1)
@@ -121,25 +143,31 @@ public final class SpotChecks {
         }
     }
 
-    void advance(Set<Integer> owners, long nowNs) {
+    void advance(Supplier<Duties> duties, long nowNs) {
         delayLeftNs = Math.min(MOST_SAVED_NS, delayLeftNs + (long) (budget.delay() * (nowNs - advancedNs)));
         advancedNs = nowNs;
         isUnderWay &= nowNs - overdueNs < 0;
-        if (isUnderWay
-                || delayLeftNs <= 0
-                || checksNs >= budget.checks() * workNs
-                || (started.isEmpty() && !affordsStart())) {
+        if (isUnderWay || delayLeftNs <= 0 || checksNs >= earnedNs() || (started.isEmpty() && !affordsStart())) {
             return;
         }
         leftInRound.removeIf(node -> !pool.isLive(node));
         if (leftInRound.isEmpty()) {
             pool.live().forEach(member -> leftInRound.add(member.node()));
             Collections.shuffle(leftInRound, chance);
+            accounts.keySet().removeIf(node -> !pool.isLive(node));
         }
         if (!leftInRound.isEmpty()) {
             int source = leftInRound.removeLast();
-            checkerFor(source, owners).ifPresent(checker -> order(source, checker, nowNs));
+            checkerFor(source, duties.get(), nowNs).ifPresent(checker -> order(source, checker, nowNs));
         }
+    }
+
+    private ClassAccounts accountsOf(int node) {
+        return accounts.computeIfAbsent(node, _ -> new ClassAccounts());
+    }
+
+    private long earnedNs() {
+        return (long) (budget.checks() * workNs);
     }
 
     private boolean affordsStart() {
@@ -147,26 +175,34 @@ public final class SpotChecks {
     }
 
     /** A machine checks itself only while no other can. */
-    private Optional<Integer> checkerFor(int source, Set<Integer> owners) {
+    private Optional<Integer> checkerFor(int source, Duties duties, long nowNs) {
         String machine = machines.machineOf(source);
         boolean mayStart = affordsStart();
+        boolean isYoung = nowNs - sinceNs < budget.graceNs();
         return pool.live().stream()
-                .filter(member ->
-                        started.contains(member.node()) || (mayStart && (member.voter() || member.node() == source)))
                 .map(Member::node)
+                .filter(node -> !duties.dedicated().contains(node))
+                .filter(node -> started.contains(node)
+                        || (mayStart && !(isYoung && duties.owners().contains(node))))
                 .min(Comparator.<Integer, Boolean>comparing(
                                 node -> machines.machineOf(node).equals(machine))
                         .thenComparing(node -> !started.contains(node))
                         .thenComparing(machines::leads)
-                        .thenComparing(owners::contains));
+                        .thenComparing(duties.hubs()::contains)
+                        .thenComparing(duties.owners()::contains));
     }
 
     private void order(int source, int checker, long nowNs) {
-        long longestCallNs = Math.clamp((long) (budget.checks() * workNs) / SLOWDOWN, LEAST_CALL_NS, MOST_CALL_NS);
+        long longestCallNs = Math.clamp(earnedNs() / SLOWDOWN, LEAST_CALL_NS, MOST_CALL_NS);
         long mostReplayNs = SLOWDOWN * longestCallNs + SLACK_NS;
         started.add(checker);
         isUnderWay = true;
         overdueNs = nowNs + mostReplayNs + SLACK_NS;
-        network.toHost(source, new Direction.TakeSample(++check, checker, longestCallNs, mostReplayNs).toPacket());
+        long recordingNs = Math.max(
+                LEAST_RECORDING_NS, RECORDING_PER_ROUND_NS / pool.live().size());
+        boolean isShort = Math.min(earnedNs() - checksNs, delayLeftNs) < SHORT_NS;
+        var limits = new Sample.Limits(
+                longestCallNs, recordingNs, isShort ? accountsOf(source).nextToPassOver() : List.of());
+        network.toHost(source, new Direction.TakeSample(++check, checker, limits, mostReplayNs).toPacket());
     }
 }

@@ -54,7 +54,7 @@ final class SpotChecker {
         if (taking != null) {
             return Optional.empty();
         }
-        var sample = new Sample(nanoClock, order.longestCallNs());
+        var sample = new Sample(nanoClock, order.limits());
         taking = new Taking(order, sample, nanoClock.getAsLong());
         return Optional.of(sample);
     }
@@ -66,7 +66,7 @@ final class SpotChecker {
         }
         long nowNs = nanoClock.getAsLong();
         long overNs = nowNs - now.sinceNs - OPEN_NS;
-        if (overNs >= 0 && (now.sample.close() || overNs > SHARING * now.order.longestCallNs())) {
+        if (overNs >= 0 && (now.sample.close() || overNs > SHARING * now.sample.longestCallNs())) {
             taking = null;
             byte[] encoded = now.sample.take();
             long overheadNs = now.sample.overheadNs() + nanoClock.getAsLong() - nowNs;

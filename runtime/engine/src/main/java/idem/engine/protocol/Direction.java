@@ -3,6 +3,7 @@ package idem.engine.protocol;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Retention;
+import idem.engine.replay.Sample;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
@@ -46,7 +47,7 @@ public sealed interface Direction {
     record SendHistories(List<Integer> shards, long untilUs, int mostTurns) implements Direction {}
 
     /** Has the host record a sample of what it computes, and send that to a {@code checker}. */
-    record TakeSample(long check, int checker, long longestCallNs, long mostReplayNs) implements Direction {}
+    record TakeSample(long check, int checker, Sample.Limits limits, long mostReplayNs) implements Direction {}
 
     /** From a host to its checker. */
     record Replay(TakeSample order, int source, long overheadNs, byte[] sample) implements Direction {}

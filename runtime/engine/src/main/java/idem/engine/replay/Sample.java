@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import idem.engine.wire.RecordCodec;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -16,41 +16,54 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sample {
     private static final long WORK_NS_PER_CLASS = 4_000_000;
-    private static final long OVERHEAD_NS_PER_CLASS = 500_000;
     private static final int STRETCHES_PER_CLASS = 256;
     private static final long ENOUGH_WORDS = 1 << 18;
     private static final RecordCodec<Contents> CODEC = RecordCodec.of(Contents.class);
 
-    record Contents(List<Stretch> stretches) {}
+    /**
+     * What a sample may take.
+     *
+     * @param longestCallNs a request or task that takes longer is not followed to its end
+     * @param recordingNs for how long recording one class may keep a worker from the run
+     * @param passedOver the classes that are not recorded at all
+     */
+    public record Limits(long longestCallNs, long recordingNs, List<String> passedOver) {}
+
+    /** The stretches of one class, and what it took to record them. */
+    public record OfClass(String type, long overheadNs, List<Stretch> stretches) {}
+
+    record Contents(List<OfClass> classes) {}
 
     private static final class Share {
+        final List<Stretch> stretches = new ArrayList<>();
+        final long mostOverheadNs;
         long workNs;
         long overheadNs;
-        int stretches;
+        int attempts;
         boolean isRecording;
 
+        Share(long mostOverheadNs) {
+            this.mostOverheadNs = mostOverheadNs;
+        }
+
         boolean isSpent() {
-            return workNs >= WORK_NS_PER_CLASS
-                    || overheadNs >= OVERHEAD_NS_PER_CLASS
-                    || stretches >= STRETCHES_PER_CLASS;
+            return workNs >= WORK_NS_PER_CLASS || overheadNs >= mostOverheadNs || attempts >= STRETCHES_PER_CLASS;
         }
     }
 
     private final LongSupplier nanoClock;
-    private final long longestCallNs;
-    private final Map<Class<?>, Share> shares = new HashMap<>();
-    private final List<Stretch> stretches = new ArrayList<>();
+    private final Limits limits;
+    private final Map<Class<?>, Share> shares = new LinkedHashMap<>();
     private long words;
     private volatile boolean isOpen = true;
 
-    /** A request or task that takes more than {@code longestCallNs} is not followed to its end. */
-    public Sample(LongSupplier nanoClock, long longestCallNs) {
+    public Sample(LongSupplier nanoClock, Limits limits) {
         this.nanoClock = nanoClock;
-        this.longestCallNs = longestCallNs;
+        this.limits = limits;
     }
 
-    public static List<Stretch> decode(byte[] encoded) {
-        return CODEC.decode(encoded).stretches();
+    public static List<OfClass> decode(byte[] encoded) {
+        return CODEC.decode(encoded).classes();
     }
 
     /** Says whether a stretch has had its share, and should end as soon as it is between requests. */
@@ -63,7 +76,7 @@ public final class Sample {
     }
 
     public long longestCallNs() {
-        return longestCallNs;
+        return limits.longestCallNs();
     }
 
     public boolean isOpen() {
@@ -72,11 +85,12 @@ public final class Sample {
 
     /** Says whether to record a stretch of this class. If so, {@link #end} must follow. */
     public synchronized boolean begin(Class<?> type) {
-        Share share = shares.computeIfAbsent(type, _ -> new Share());
+        Share share = shares.computeIfAbsent(
+                type, _ -> new Share(limits.passedOver().contains(type.getName()) ? 0 : limits.recordingNs()));
         if (!isOpen
                 || share.isRecording
                 || share.isSpent()
-                || (words >= ENOUGH_WORDS && share.stretches > 0)
+                || (words >= ENOUGH_WORDS && share.attempts > 0)
                 || words >= 8 * ENOUGH_WORDS) {
             return false;
         }
@@ -90,9 +104,9 @@ public final class Sample {
         share.isRecording = false;
         share.workNs += workNs;
         share.overheadNs += overheadNs;
-        share.stretches++;
+        share.attempts++;
         if (stretch != null) {
-            stretches.add(stretch);
+            share.stretches.add(stretch);
             words += stretch.words()
                     + stretch.reads().stream()
                             .mapToLong(read -> read.bytes().length / Integer.BYTES)
@@ -113,8 +127,11 @@ public final class Sample {
 
     /** Encodes the stretches, and lets go of them. */
     public synchronized byte[] take() {
-        byte[] encoded = CODEC.encode(new Contents(stretches));
-        stretches.clear();
+        byte[] encoded = CODEC.encode(new Contents(shares.entrySet().stream()
+                .map(each ->
+                        new OfClass(each.getKey().getName(), each.getValue().overheadNs, each.getValue().stretches))
+                .toList()));
+        shares.values().forEach(share -> share.stretches.clear());
         return encoded;
     }
 }

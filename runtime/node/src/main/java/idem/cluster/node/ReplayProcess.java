@@ -12,6 +12,7 @@ import idem.engine.replay.Verdict;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,9 +86,12 @@ final class ReplayProcess implements Replayer, AutoCloseable {
             onSample.run();
             program = plan.length == 0 ? requireNonNull(program) : programs.load(plan, _ -> {}, _ -> InputReader.NONE);
             long startNs = System.nanoTime();
-            write(
-                    out,
-                    Verdict.CODEC.encode(Replays.judge(sample, program, () -> System.nanoTime() - startNs > mostNs)));
+            Verdict verdict = Replays.judge(
+                    sample,
+                    program,
+                    () -> System.nanoTime() - startNs > mostNs,
+                    ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+            write(out, Verdict.CODEC.encode(verdict));
             out.flush();
         }
     }

@@ -26,7 +26,7 @@ final class WarmUpRun {
 
     /** Often enough to be compiled, and seldom enough to leave most of the time to the program. */
     private static final SpotChecks.Budget SPOT_CHECKS =
-            new SpotChecks.Budget(0.1, SpotChecks.Budget.ENDLESS.starts(), 0.1);
+            new SpotChecks.Budget(0.1, SpotChecks.Budget.ENDLESS.starts(), 0.1, 0);
 
     /** Must be what makes the node's other hosts, since compiled code is thrown away when it meets other classes. */
     interface HostFactory {
