@@ -30,6 +30,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
 - [looking-for-faults-of-c2](looking-for-faults-of-c2.md): upstream's reports, a generator of hot methods, and what the rewrites cost.
 - [a-second-opinion](a-second-opinion.md): twins, spot checks, and the replay of one object.
+- [the-reach-of-spot-checks](the-reach-of-spot-checks.md): how many wrong bits 3% can find, and what each way of checking costs.
 - [a-judge-without-c2](a-judge-without-c2.md): how `verify`, `reference` and a whole cluster do without the optimizing compiler.
 - [why-the-optimizing-compiler-stays](why-the-optimizing-compiler-stays.md): what it would cost to do without the compiler that has been wrong.
 
