@@ -10,11 +10,12 @@ import idem.engine.tasks.NextTask;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskRunner;
 import java.lang.System.Logger.Level;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Runs other nodes' tasks among this node's background ones. It is thread-safe. */
+/** Runs lent tasks among this node's background ones, for other nodes or for its own shards. It is thread-safe. */
 final class Borrower {
     private static final System.Logger LOG = System.getLogger(Borrower.class.getName());
 
@@ -37,9 +38,15 @@ final class Borrower {
     }
 
     void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample) {
-        var job = new Job(lender, loan, world);
-        job.runner.offerTo(sample);
-        job.queue();
+        var _ = new Job(loan, world, true).start(sample).thenAccept(back -> {
+            tasksRun.addAndGet(back.results().size());
+            network.toHost(lender, back.toPacket());
+        });
+    }
+
+    /** Runs the tasks of one of this node's shards. The future fails if they meet an error. */
+    CompletableFuture<TaskLoan.Back> borrowLocally(TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample) {
+        return new Job(loan, world, false).start(sample);
     }
 
     /** Estimates how long what it has borrowed will take. */
@@ -65,7 +72,7 @@ final class Borrower {
     }
 
     private final class Job {
-        private final int lender;
+        private final CompletableFuture<TaskLoan.Back> results = new CompletableFuture<>();
         private final long taskNs;
         private final ShardEnvironment world;
         private final Borrowing tasks;
@@ -73,23 +80,26 @@ final class Borrower {
         private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
         private long sliceEndNs;
 
-        Job(int lender, TaskLoan.Out loan, ShardEnvironment world) {
-            this.lender = lender;
+        Job(TaskLoan.Out loan, ShardEnvironment world, boolean remote) {
             this.world = world;
             taskNs = loan.taskNs();
-            tasks = new Borrowing(loan, world.program());
+            tasks = new Borrowing(loan, world.program(), remote);
             runner = world.newTaskRunner(tasks, this::isSliceOver);
             owedNs.addAndGet(taskNs * tasks.size());
             loans.incrementAndGet();
         }
 
-        void queue() {
+        CompletableFuture<TaskLoan.Back> start(@Nullable Sample sample) {
+            runner.offerTo(sample);
+            queue();
+            return results;
+        }
+
+        private void queue() {
             NextTask next = tasks.next();
             if (next == null) {
                 loans.decrementAndGet();
-                TaskLoan.Back back = tasks.results();
-                tasksRun.addAndGet(back.results().size());
-                network.toHost(lender, back.toPacket());
+                results.complete(tasks.results());
             } else if (!closed) {
                 seat.execute(this::runSlice, new Demand(false, null, next));
             }
@@ -106,6 +116,7 @@ final class Borrower {
                 LOG.log(Level.DEBUG, "gives up borrowed tasks", thrown);
                 owedNs.addAndGet(-taskNs * before);
                 loans.decrementAndGet();
+                results.completeExceptionally(thrown);
                 return;
             } finally {
                 running.decrementAndGet();

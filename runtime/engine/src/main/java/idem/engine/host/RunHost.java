@@ -56,6 +56,7 @@ public final class RunHost implements AutoCloseable {
     private final int cores;
     private final Lender lender;
     private final Borrower borrower;
+    private final TaskSharing sharing;
     private final UnreachablePeers unreachablePeers;
     private final Contention contention;
     private final PacketRouter packetRouter;
@@ -130,6 +131,7 @@ public final class RunHost implements AutoCloseable {
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         inspector = new Inspector(nanoClock);
         spotChecker = new SpotChecker(node, network, nanoClock);
+        sharing = new TaskSharing(workers, scheduler, borrower, spotChecker::sample, settings);
         var bundler = new Bundler(blobs);
         planFetch = blobs.get(plan);
         world = planFetch.thenApplyAsync(
@@ -153,7 +155,7 @@ public final class RunHost implements AutoCloseable {
                 node,
                 ownership,
                 runners,
-                (incarnation, birth) -> new ShardRunner(incarnation, birth, scheduler, backlog, oversight),
+                (incarnation, birth) -> new ShardRunner(incarnation, birth, scheduler, sharing, backlog, oversight),
                 starter,
                 stateFetcher,
                 runClock,
@@ -311,6 +313,7 @@ public final class RunHost implements AutoCloseable {
         counters.putAll(spotChecker.counters());
         counters.put("shards", (long) runners.size());
         counters.put("tasks_borrowed", borrower.tasksRun());
+        counters.put("tasks_shared", sharing.tasksRun());
         counters.put("backlog_bytes", backlog.heldBytes());
         counters.put("future_values_received", relay.valuesReceived());
         return expenses.addTo(counters);

@@ -44,6 +44,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private final int incarnation;
     private final ShardOrigin birth;
     private final ShardScheduler.Seat workers;
+    private final TaskSharing.Sharer sharer;
     private final Throttle throttle;
     private final ShardStatus status = new ShardStatus();
     private final ReplayCheckProxy replayCheckProxy = new ReplayCheckProxy();
@@ -88,10 +89,11 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     ShardRunner(
-            int incarnation, ShardOrigin birth, ShardScheduler scheduler, UncommittedBytes backlog, Overseer overseer) {
+            int incarnation, ShardOrigin birth, ShardScheduler scheduler, TaskSharing sharing, UncommittedBytes backlog, Overseer overseer) {
         this.incarnation = incarnation;
         this.birth = birth;
         workers = scheduler.newSeat(() -> dismissed || hasMail());
+        sharer = sharing.new Sharer(this);
         throttle = new Throttle(backlog, overseer);
         this.overseer = overseer;
     }
@@ -474,7 +476,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         if (work == Work.OBJECTS) {
             throttle.stopWaiting();
         }
-        took(running, running.run(work));
+        run(running, work);
         if (work == Work.OBJECTS) {
             fillBatches(running);
         }
@@ -491,13 +493,19 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
     }
 
+    private void run(Shard running, Work work) {
+        sharer.beforeSlice(running);
+        took(running, running.run(work));
+        sharer.afterSlice(running);
+    }
+
     /** Lets a shard with many receivers run on before it sends. It takes its mail meanwhile, since others may wait for that. */
     private void fillBatches(Shard running) {
         for (int left = running.slicesPerTurn() - 1; left > 0 && mayRunOn(running); left--) {
             var _ = running.stepAside();
             takeMail(running);
             if (mayRunOn(running)) {
-                took(running, running.run(Work.OBJECTS));
+                run(running, Work.OBJECTS);
             }
         }
     }

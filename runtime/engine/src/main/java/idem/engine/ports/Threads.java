@@ -17,6 +17,11 @@ public interface Threads extends Executor {
         return true;
     }
 
+    /** Counts the bytes that the calling thread has allocated so far, if that is known. */
+    default long allocatedByThisThread() {
+        return 0;
+    }
+
     /** Says whether a run that has lately used little is waiting, so that even a slice should be cut short. */
     default boolean areUrgentlyWanted() {
         return false;

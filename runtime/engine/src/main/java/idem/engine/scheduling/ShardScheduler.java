@@ -7,6 +7,7 @@ import idem.engine.ports.Threads;
 import idem.engine.tasks.NextTask;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -41,6 +42,7 @@ public final class ShardScheduler {
     private final Queue<Turn> background = new PriorityQueue<>();
     private final Runnable serveNext = this::serveNext;
     private final FairShares shares = new FairShares();
+    private final AtomicInteger unfinishedTurns = new AtomicInteger();
 
     // Running tasks read these two, without the lock, to learn whether they are in the way.
     private volatile int waitingTurns;
@@ -97,6 +99,11 @@ public final class ShardScheduler {
         return new Seat(hasMail);
     }
 
+    /** Counts the turns that are queued or running. */
+    public int unfinishedTurns() {
+        return unfinishedTurns.get();
+    }
+
     private void serveNext() {
         Job job;
         FairShares.Account account;
@@ -107,7 +114,11 @@ public final class ShardScheduler {
             account = job.purpose == Purpose.OBJECTS ? job.seat.objectAccount : job.seat.taskAccount;
         }
         long startNs = nanoClock.getAsLong();
-        job.action.run();
+        try {
+            job.action.run();
+        } finally {
+            unfinishedTurns.decrementAndGet();
+        }
         if (job.purpose != Purpose.BACKGROUND_TASKS) {
             account.charge(job.seat.priceOf(startNs, nanoClock.getAsLong() - startNs));
         }
@@ -170,6 +181,7 @@ public final class ShardScheduler {
             synchronized (ShardScheduler.this) {
                 enqueue(action, demand);
             }
+            unfinishedTurns.incrementAndGet();
             workers.execute(serveNext);
         }
 

@@ -202,6 +202,15 @@ public final class Shard {
                 .forEach(loan -> parts.world.network().toHost(node, loan.toPacket()));
     }
 
+    /** Returns its tasks, for its driver to share among the node's workers between slices. */
+    public TaskQueue tasks() {
+        return parts.tasks;
+    }
+
+    public ShardEnvironment environment() {
+        return parts.world;
+    }
+
     public void takeBack(TaskLoan.Back loan) {
         parts.tasks.takeBack(loan);
     }

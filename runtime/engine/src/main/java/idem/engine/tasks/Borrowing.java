@@ -13,9 +13,12 @@ public final class Borrowing extends TaskSource {
     private final int shard;
     private final Queue<Task> tasks = new ArrayDeque<>();
     private final List<TaskLoan.Result> results = new ArrayList<>();
+    private final int mostResultWords;
     private int resultWords;
 
-    public Borrowing(TaskLoan.Out loan, LoadedProgram program) {
+    /** Takes the tasks, and whether their results will have to fit in a packet. */
+    public Borrowing(TaskLoan.Out loan, LoadedProgram program, boolean remote) {
+        mostResultWords = remote ? 2 * TaskLoan.MOST_WORDS : Integer.MAX_VALUE;
         shard = loan.shard();
         loan.calls().forEach(call -> tasks.add(new Borrowed(call, program.classNamed(call.function()))));
     }
@@ -52,7 +55,7 @@ public final class Borrowing extends TaskSource {
         @Override
         void finish(int[] reply, @Nullable Trace trace) {
             tasks.remove();
-            if (reply.length > 2 * TaskLoan.MOST_WORDS - resultWords) {
+            if (reply.length > mostResultWords - resultWords) {
                 tasks.clear();
             } else {
                 resultWords += reply.length;

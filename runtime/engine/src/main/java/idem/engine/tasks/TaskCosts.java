@@ -9,6 +9,9 @@ final class TaskCosts {
 
     private static final long LEAST_NS_PER_WORD = 150;
 
+    /** Far more than it costs a shard to hand a task to another worker, and to take its result. */
+    private static final long LEAST_SHARED_TASK_NS = 10_000;
+
     private int seen;
     private double meanNs;
     private double meanWords;
@@ -26,6 +29,11 @@ final class TaskCosts {
 
     boolean areLendable() {
         return lendableNs() > 0;
+    }
+
+    /** As {@link #lendableNs}, for another worker of the same node, which needs no copy of their words. */
+    long shareableNs() {
+        return meanNs >= LEAST_SHARED_TASK_NS ? (long) meanNs : 0;
     }
 
     /** Returns the time that a task takes, or 0 if they are too short for their size, or none has finished yet. */

@@ -31,6 +31,9 @@ public final class TaskQueue extends TaskSource {
     /** Results come back a loan at a time, so one holds about this much work. */
     private static final long LOAN_NS = 250_000_000;
 
+    /** A shard keeps so many slices of work from its node's other workers, whose results are then back before it runs out. */
+    private static final int KEPT_SHARES = 2;
+
     /** An argument is kept beside its result only if that costs little memory. */
     private static final long MOST_WORDS_KEPT_PER_WORD = 4;
 
@@ -56,11 +59,15 @@ public final class TaskQueue extends TaskSource {
     final FutureTable futures;
     private final Consumer<OwnTask> suspension;
     private final long limitBytes;
-    private final long patienceNs;
+    private final long sliceNs;
     private final BiConsumer<int[], Trace> failures;
     private final ArrayDeque<OwnTask> awaited = new ArrayDeque<>();
     private final BackgroundTasks background = new BackgroundTasks();
     private final SequencedMap<FutureName, OwnTask> lent = new LinkedHashMap<>();
+
+    /** The lent tasks that were taken out of {@link #awaited}. That is never empty while there are any. */
+    private final SequencedMap<FutureName, OwnTask> lentAwaited = new LinkedHashMap<>();
+
     private final List<OwnTask> pressed = new ArrayList<>(0);
     private boolean crowded;
     private int size;
@@ -102,7 +109,7 @@ public final class TaskQueue extends TaskSource {
         this.futures = futures;
         this.suspension = suspension;
         limitBytes = BYTES_PER_QUEUE_BYTE * queueBytes;
-        patienceNs = PATIENCE_SLICES * Math.max(1, sliceNs);
+        this.sliceNs = Math.max(1, sliceNs);
         this.failures = failures;
     }
 
@@ -138,6 +145,7 @@ public final class TaskQueue extends TaskSource {
     /** Presses another task, if that is due. No task may be running. */
     public void press() {
         weigh();
+        long patienceNs = PATIENCE_SLICES * sliceNs;
         if (crowded && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
             OwnTask task = nextToPress();
             withdraw(task);
@@ -212,12 +220,10 @@ public final class TaskQueue extends TaskSource {
             return List.of();
         }
         List<TaskLoan.Out> loans = new ArrayList<>();
-        List<OwnTask> kept = new ArrayList<>();
-        for (long passedNs = 0; passedNs < keptNs && !background.isEmpty(); passedNs += taskNs) {
-            kept.add(takeOldest());
-        }
+        List<OwnTask> kept = takeOldest(Math.ceilDiv(keptNs, taskNs));
         for (long leftNs = ns; leftNs > 0 && !background.isEmpty(); ) {
-            List<TaskLoan.Call> calls = take(Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs), kept);
+            List<TaskLoan.Call> calls =
+                    lendOldest(Math.ceilDiv(Math.min(leftNs, LOAN_NS), taskNs), TaskLoan.MOST_WORDS, kept);
             leftNs -= taskNs * calls.size();
             if (!calls.isEmpty()) {
                 loans.add(new TaskLoan.Out(shard, taskNs, calls));
@@ -228,7 +234,34 @@ public final class TaskQueue extends TaskSource {
         return loans;
     }
 
-    /** Takes results that another node computed, unless the shard has come to them first. */
+    /** Returns how many tasks {@link #share} would give each worker, or 0 if it has none to spare. */
+    public int tasksPerShare() {
+        long taskNs = costs.shareableNs();
+        long each = lacksRoom || taskNs == 0 ? 0 : Math.ceilDiv(sliceNs, taskNs);
+        return size - lent.size() > KEPT_SHARES * each ? (int) each : 0;
+    }
+
+    /**
+     * Sets aside a slice of work for each of at most so many of this node's workers. Awaited tasks go first, but not those that the shard
+     * will soon come to itself.
+     */
+    public List<TaskLoan.Out> share(int shard, int workers) {
+        long each = tasksPerShare();
+        List<OwnTask> kept = takeOldest(KEPT_SHARES * each - awaited.size());
+        List<TaskLoan.Out> loans = new ArrayList<>();
+        while (loans.size() < workers) {
+            List<TaskLoan.Call> calls = lendLastAwaited(Math.min(each, awaited.size() - KEPT_SHARES * each));
+            calls.addAll(lendOldest(each - calls.size(), Integer.MAX_VALUE, kept));
+            if (calls.isEmpty()) {
+                break;
+            }
+            loans.add(new TaskLoan.Out(shard, costs.shareableNs(), calls));
+        }
+        kept.forEach(background::add);
+        return loans;
+    }
+
+    /** Takes results that were computed elsewhere, unless the shard has come to them first. */
     public void takeBack(TaskLoan.Back loan) {
         for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
@@ -260,6 +293,7 @@ public final class TaskQueue extends TaskSource {
 
     @Override
     void rotate() {
+        requeueLentAwaited();
         awaited.addLast(awaited.removeFirst());
     }
 
@@ -312,6 +346,7 @@ public final class TaskQueue extends TaskSource {
 
     List<OwnTask> unfinished() {
         List<OwnTask> tasks = new ArrayList<>(awaited);
+        tasks.addAll(lentAwaited.values());
         background.forEach(tasks::add);
         lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
         return tasks;
@@ -335,10 +370,13 @@ public final class TaskQueue extends TaskSource {
     }
 
     private void withdraw(OwnTask task) {
-        if (task.awaited) {
-            awaited.remove(task);
-        } else {
+        if (!task.awaited) {
             background.remove(task);
+        } else if (lentAwaited.isEmpty() || lentAwaited.remove(task.name()) == null) {
+            awaited.remove(task);
+            if (awaited.isEmpty()) {
+                requeueLentAwaited();
+            }
         }
     }
 
@@ -351,6 +389,31 @@ public final class TaskQueue extends TaskSource {
                 || LEAST_WORDS_SPARED_PER_WORD * task.argumentWords <= resultWords;
     }
 
+    private List<TaskLoan.Call> lendLastAwaited(long most) {
+        List<TaskLoan.Call> calls = new ArrayList<>();
+        while (calls.size() < most && awaited.getLast().execution == null && !lent.containsKey(awaited.getLast().name())) {
+            OwnTask task = awaited.removeLast();
+            lentAwaited.put(task.name(), task);
+            calls.add(lend(task));
+        }
+        return calls;
+    }
+
+    /** Its worker may have failed, or may never get another turn. The one that was lent last is least likely to be done twice. */
+    private void requeueLentAwaited() {
+        if (!lentAwaited.isEmpty()) {
+            awaited.addLast(lentAwaited.pollLastEntry().getValue());
+        }
+    }
+
+    private List<OwnTask> takeOldest(long most) {
+        List<OwnTask> tasks = new ArrayList<>();
+        while (tasks.size() < most && !background.isEmpty()) {
+            tasks.add(takeOldest());
+        }
+        return tasks;
+    }
+
     private OwnTask takeOldest() {
         OwnTask task = background.first();
         background.remove(task);
@@ -358,18 +421,22 @@ public final class TaskQueue extends TaskSource {
     }
 
     /** Lends the oldest tasks. Those that can't be lent go to {@code kept}. */
-    private List<TaskLoan.Call> take(long most, List<OwnTask> kept) {
+    private List<TaskLoan.Call> lendOldest(long most, int mostWords, List<OwnTask> kept) {
         List<TaskLoan.Call> calls = new ArrayList<>();
-        for (int words = 0; calls.size() < most && words < TaskLoan.MOST_WORDS && !background.isEmpty(); ) {
+        for (long words = 0; calls.size() < most && words < mostWords && !background.isEmpty(); ) {
             OwnTask task = takeOldest();
-            if (task.execution == null && task.argumentWords <= TaskLoan.MOST_WORDS) {
-                lent.put(task.name(), task);
-                calls.add(new TaskLoan.Call(task.name(), task.function.getName(), requireNonNull(task.argument)));
+            if (task.execution == null && task.argumentWords <= mostWords) {
+                calls.add(lend(task));
                 words += task.argumentWords;
             } else {
                 kept.add(task);
             }
         }
         return calls;
+    }
+
+    private TaskLoan.Call lend(OwnTask task) {
+        lent.put(task.name(), task);
+        return new TaskLoan.Call(task.name(), task.function.getName(), requireNonNull(task.argument));
     }
 }

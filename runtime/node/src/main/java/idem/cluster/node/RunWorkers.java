@@ -59,6 +59,11 @@ final class RunWorkers implements Threads {
         return pool.hasWaitingLightRun();
     }
 
+    @Override
+    public long allocatedByThisThread() {
+        return THREADS.getCurrentThreadAllocatedBytes();
+    }
+
     /** Says whether a task is on a core, or waiting for one. */
     boolean hasWork() {
         return unfinished.get() > 0;

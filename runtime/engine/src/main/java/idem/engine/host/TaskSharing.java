@@ -1,0 +1,102 @@
+package idem.engine.host;
+
+import idem.engine.ports.Threads;
+import idem.engine.replay.Sample;
+import idem.engine.scheduling.ShardScheduler;
+import idem.engine.shard.Shard;
+import idem.engine.tasks.TaskLoan;
+import idem.engine.tasks.TaskQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a node's idle workers run the tasks of its busy shards, since a shard itself has only one worker at a time. Each gets a loan
+ * of about one slice, which the shard treats as it does a loan to another node. It is thread-safe.
+ *
+ * <p>Tasks that run side by side need more memory than they would in turn. So the loans that are out are limited by what their
+ * shards' tasks have lately allocated.
+ */
+final class TaskSharing {
+    private static final int HEAP_PER_LOANED_BYTE = 4;
+
+    /** What a task is expected to allocate falls by at most one part in so many, whenever some have finished. */
+    private static final int FORGETTING = 16;
+
+    private final Threads workers;
+    private final ShardScheduler scheduler;
+    private final Borrower borrower;
+    private final Supplier<@Nullable Sample> sample;
+    private final int cores;
+    private final AtomicLong freeBytes;
+    private final AtomicLong tasksRun = new AtomicLong();
+
+    TaskSharing(Threads workers, ShardScheduler scheduler, Borrower borrower, Supplier<@Nullable Sample> sample, HostSettings settings) {
+        this.workers = workers;
+        this.scheduler = scheduler;
+        this.borrower = borrower;
+        this.sample = sample;
+        cores = settings.cores();
+        freeBytes = new AtomicLong(settings.heapBytes() / HEAP_PER_LOANED_BYTE);
+    }
+
+    long tasksRun() {
+        return tasksRun.get();
+    }
+
+    /** One shard's part. The worker that has the shard calls it. */
+    final class Sharer {
+        private final ShardRunner runner;
+        private long taskBytes = 1;
+        private long finishedTasks;
+
+        /** What the shard's slices have allocated since a task last finished in one. */
+        private long allocatedBytes;
+
+        private boolean isMeasuring;
+
+        Sharer(ShardRunner runner) {
+            this.runner = runner;
+        }
+
+        void beforeSlice(Shard shard) {
+            TaskQueue tasks = shard.tasks();
+            isMeasuring = cores > 1 && tasks.size() > 0;
+            if (isMeasuring) {
+                share(shard);
+                finishedTasks = tasks.finished();
+                allocatedBytes -= workers.allocatedByThisThread();
+            }
+        }
+
+        void afterSlice(Shard shard) {
+            if (!isMeasuring) {
+                return;
+            }
+            allocatedBytes += workers.allocatedByThisThread();
+            long finished = shard.tasks().finished() - finishedTasks;
+            if (finished > 0) {
+                taskBytes = Math.max(allocatedBytes / finished, taskBytes - taskBytes / FORGETTING);
+                allocatedBytes = 0;
+            }
+        }
+
+        private void share(Shard shard) {
+            TaskQueue tasks = shard.tasks();
+            int idle = cores - scheduler.unfinishedTurns();
+            long loanBytes = taskBytes * tasks.tasksPerShare();
+            if (idle <= 0 || loanBytes == 0 || loanBytes > freeBytes.get() || workers.areWantedByOthers()) {
+                return;
+            }
+            for (TaskLoan.Out loan : tasks.share(shard.index(), (int) Math.min(idle, freeBytes.get() / loanBytes))) {
+                freeBytes.addAndGet(-loanBytes);
+                var _ = borrower.borrowLocally(loan, shard.environment(), sample.get())
+                        .whenComplete((_, _) -> freeBytes.addAndGet(loanBytes))
+                        .thenAccept(back -> {
+                            tasksRun.addAndGet(back.results().size());
+                            runner.send(lender -> lender.takeBack(back));
+                        });
+            }
+        }
+    }
+}
