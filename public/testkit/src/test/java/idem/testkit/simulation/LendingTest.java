@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LendingTest {
     private static final int TASKS = 120;
     private static final Workload SHORT_VALUES = tasksOf(1);
+    private static final Tuning TUNING = new Tuning(Timeline.MS, 8, 1 << 20, false);
 
     @Test
     void oneObjectsTasksAreSharedAmongTheNodes() {
@@ -24,6 +25,17 @@ class LendingTest {
         assertThat(shared.cluster.timeline.nowNs()).isLessThan(alone.cluster.timeline.nowNs() * 6 / 10);
         assertThat(shared.finish().violations()).isEmpty();
         assertThat(shared.count("tasks_borrowed")).isGreaterThan(TASKS / 2);
+    }
+
+    @Test
+    void oneObjectsTasksAreSharedAmongItsNodesCores() {
+        Script alone = oneNodeOf(1);
+        alone.runUntilSaved(TASKS);
+        Script shared = oneNodeOf(3);
+        shared.runUntilSaved(TASKS);
+        assertThat(shared.cluster.timeline.nowNs()).isLessThan(alone.cluster.timeline.nowNs() * 6 / 10);
+        assertThat(shared.finish().violations()).isEmpty();
+        assertThat(shared.count("tasks_shared")).isGreaterThan(TASKS / 2);
     }
 
     @Test
@@ -85,6 +97,15 @@ class LendingTest {
     }
 
     private static Script calm(Workload workload, int machines) {
-        return new Script(workload, Conditions.calm(machines, machines, new Tuning(Timeline.MS, 8, 1 << 20, false)));
+        return new Script(workload, Conditions.calm(machines, machines, TUNING));
+    }
+
+    /** The seed decides how many cores a node has. */
+    private static Script oneNodeOf(int cores) {
+        return LongStream.range(0, 100)
+                .mapToObj(seed -> new Script(SHORT_VALUES, Conditions.calm(1, 1, TUNING), seed))
+                .filter(script -> script.cluster.nodes.getFirst().cores == cores)
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -89,7 +89,12 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     ShardRunner(
-            int incarnation, ShardOrigin birth, ShardScheduler scheduler, TaskSharing sharing, UncommittedBytes backlog, Overseer overseer) {
+            int incarnation,
+            ShardOrigin birth,
+            ShardScheduler scheduler,
+            TaskSharing sharing,
+            UncommittedBytes backlog,
+            Overseer overseer) {
         this.incarnation = incarnation;
         this.birth = birth;
         workers = scheduler.newSeat(() -> dismissed || hasMail());

@@ -31,7 +31,12 @@ final class TaskSharing {
     private final AtomicLong freeBytes;
     private final AtomicLong tasksRun = new AtomicLong();
 
-    TaskSharing(Threads workers, ShardScheduler scheduler, Borrower borrower, Supplier<@Nullable Sample> sample, HostSettings settings) {
+    TaskSharing(
+            Threads workers,
+            ShardScheduler scheduler,
+            Borrower borrower,
+            Supplier<@Nullable Sample> sample,
+            HostSettings settings) {
         this.workers = workers;
         this.scheduler = scheduler;
         this.borrower = borrower;

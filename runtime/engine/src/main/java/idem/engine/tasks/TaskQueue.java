@@ -391,7 +391,9 @@ public final class TaskQueue extends TaskSource {
 
     private List<TaskLoan.Call> lendLastAwaited(long most) {
         List<TaskLoan.Call> calls = new ArrayList<>();
-        while (calls.size() < most && awaited.getLast().execution == null && !lent.containsKey(awaited.getLast().name())) {
+        while (calls.size() < most
+                && awaited.getLast().execution == null
+                && !lent.containsKey(awaited.getLast().name())) {
             OwnTask task = awaited.removeLast();
             lentAwaited.put(task.name(), task);
             calls.add(lend(task));

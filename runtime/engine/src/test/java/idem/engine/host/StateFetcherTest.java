@@ -51,6 +51,7 @@ class StateFetcherTest {
                         4,
                         null,
                         new ShardScheduler(null, () -> nowNs),
+                        new TaskSharing(null, null, null, null, HostSettings.of(1, 1 << 30)),
                         new UncommittedBytes(0, new Pages(), () -> 0),
                         null),
                 RunView.UNKNOWN,
