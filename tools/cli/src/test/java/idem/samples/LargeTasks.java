@@ -17,7 +17,8 @@ public final class LargeTasks implements Program {
     @Override
     public void wire(Wiring wiring) {
         Publisher results = wiring.publisher("total.txt");
-        wiring.create("starter", Starter.class, () -> results.publish("total.txt", Long.toString(total()))).start();
+        wiring.create("starter", Starter.class, () -> results.publish("total.txt", Long.toString(total())))
+                .start();
     }
 
     private static long total() {
