@@ -38,6 +38,7 @@ public final class ShardScheduler {
 
     private final Threads workers;
     private final LongSupplier nanoClock;
+    private final SpinningLock lock = new SpinningLock();
     private final Queue<Turn> waiting = new PriorityQueue<>();
     private final Queue<Turn> background = new PriorityQueue<>();
     private final Runnable serveNext = this::serveNext;
@@ -107,11 +108,14 @@ public final class ShardScheduler {
     private void serveNext() {
         Job job;
         FairShares.Account account;
-        synchronized (this) {
+        lock.lock();
+        try {
             job = waiting.isEmpty() ? background.remove().job : takeWaiting();
             job.seat.queuedForTasks = false;
             job.seat.purpose = job.purpose;
             account = job.purpose == Purpose.OBJECTS ? job.seat.objectAccount : job.seat.taskAccount;
+        } finally {
+            lock.unlock();
         }
         long startNs = nanoClock.getAsLong();
         try {
@@ -178,8 +182,11 @@ public final class ShardScheduler {
 
         /** Queues a turn, in which {@code action} should ask what {@link #work} it is for. */
         public void execute(Runnable action, Demand demand) {
-            synchronized (ShardScheduler.this) {
+            lock.lock();
+            try {
                 enqueue(action, demand);
+            } finally {
+                lock.unlock();
             }
             unfinishedTurns.incrementAndGet();
             workers.execute(serveNext);
@@ -201,11 +208,14 @@ public final class ShardScheduler {
             if (!queuedForTasks) {
                 return;
             }
-            synchronized (ShardScheduler.this) {
+            lock.lock();
+            try {
                 if (queuedForTasks) {
                     Job job = withdraw();
                     enqueue(job.action, job.demand);
                 }
+            } finally {
+                lock.unlock();
             }
         }
 
@@ -234,9 +244,12 @@ public final class ShardScheduler {
             if (areUrgentlyWanted() || workers.areWantedByOthers()) {
                 return false;
             }
-            synchronized (ShardScheduler.this) {
+            lock.lock();
+            try {
                 return background.isEmpty()
                         || task.number() <= background.element().job.taskNumber();
+            } finally {
+                lock.unlock();
             }
         }
 

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -65,7 +64,7 @@ final class Workers implements AutoCloseable {
                 count,
                 0,
                 TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(),
+                new WorkQueue(),
                 task -> {
                     var thread = new ProgramThread(task, "worker-" + made.getAndIncrement());
                     thread.setDaemon(true);
