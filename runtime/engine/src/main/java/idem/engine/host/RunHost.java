@@ -118,7 +118,7 @@ public final class RunHost implements AutoCloseable {
         var pages = new Pages();
         var runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
-        var scheduler = new ShardScheduler(workers, nanoClock);
+        var scheduler = new ShardScheduler(workers, settings.cores(), nanoClock);
         cores = settings.cores();
         lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);

@@ -268,6 +268,11 @@ final class ShardRunner implements Driver, Contention.Contender {
     }
 
     @Override
+    public int interruptibleWorkers() {
+        return workers.interruptibleWorkers();
+    }
+
+    @Override
     public boolean isPaused() {
         return throttle.isPaused();
     }

@@ -88,9 +88,9 @@ final class TaskSharing {
 
         private void share(Shard shard) {
             TaskQueue tasks = shard.tasks();
-            int idle = cores - scheduler.unfinishedTurns();
+            int idle = scheduler.idleWorkers();
             long loanBytes = taskBytes * tasks.tasksPerShare();
-            if (idle <= 0 || loanBytes == 0 || loanBytes > freeBytes.get() || workers.areWantedByOthers()) {
+            if (idle == 0 || loanBytes == 0 || loanBytes > freeBytes.get() || workers.areWantedByOthers()) {
                 return;
             }
             for (TaskLoan.Out loan : tasks.share(shard.index(), (int) Math.min(idle, freeBytes.get() / loanBytes))) {

@@ -37,6 +37,7 @@ public final class ShardScheduler {
     private static final long FAVOUR_LAPSES_NS = 5_000_000_000L;
 
     private final Threads workers;
+    private final int cores;
     private final LongSupplier nanoClock;
     private final SpinningLock lock = new SpinningLock();
     private final Queue<Turn> waiting = new PriorityQueue<>();
@@ -90,7 +91,8 @@ public final class ShardScheduler {
         }
     }
 
-    public ShardScheduler(Threads workers, LongSupplier nanoClock) {
+    public ShardScheduler(Threads workers, int cores, LongSupplier nanoClock) {
+        this.cores = cores;
         this.nanoClock = nanoClock;
         this.workers = workers;
     }
@@ -100,9 +102,9 @@ public final class ShardScheduler {
         return new Seat(hasMail);
     }
 
-    /** Counts the turns that are queued or running. */
-    public int unfinishedTurns() {
-        return unfinishedTurns.get();
+    /** Counts the workers for which this run has no turn, either queued or running. */
+    public int idleWorkers() {
+        return Math.max(0, cores - unfinishedTurns.get());
     }
 
     private void serveNext() {
@@ -261,6 +263,11 @@ public final class ShardScheduler {
                         case AWAITED_TASKS -> waitingObjectTurns > 0 || hasMail.getAsBoolean();
                         case BACKGROUND_TASKS -> waitingTurns > 0 || hasMail.getAsBoolean();
                     };
+        }
+
+        /** Counts the workers that could make way for what is urgent. Mail that may give idle ones work needs this very one. */
+        public int interruptibleWorkers() {
+            return idleWorkers() > 0 && hasMail.getAsBoolean() ? 1 : cores;
         }
 
         private long priceOf(long startNs, long tookNs) {

@@ -14,6 +14,9 @@ public interface Driver {
     /** Says whether the shard should give its thread back before its slice is over. */
     boolean isHurried();
 
+    /** Counts the threads of which any one would do for whatever hurries the shard. */
+    int interruptibleWorkers();
+
     /** Says whether its objects may not run until a commit, or its tasks, free memory. */
     boolean isPaused();
 

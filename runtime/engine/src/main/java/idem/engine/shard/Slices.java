@@ -10,8 +10,8 @@ import idem.engine.trace.WaitKind;
 
 /** Runs a shard's objects and tasks a slice at a time, and accounts for the time that the shard has a thread. */
 final class Slices {
-    /** The share of a slice that others may cut off. With all of it, a shard might get nothing done. */
-    private static final double MOST_GIVEN_UP = 0.95;
+    /** Others may cut a slice down to one part in so many. With less, a shard might get nothing done. */
+    private static final int MOST_SHORTENING = 20;
 
     private static final int LONG_METHOD_SLICES = 64;
 
@@ -203,6 +203,13 @@ final class Slices {
         long leftNs = sliceEndNs - nowNs;
         return leftNs + overtimeNs() <= 0
                 || (!inTasks && parts.isCrowded())
-                || (leftNs < MOST_GIVEN_UP * parts.world.tuning().sliceNs() && parts.driver.isHurried());
+                || (parts.driver.isHurried() && mayGiveUp(leftNs));
+    }
+
+    /** If every worker left its tasks for each message, their shards would send ever smaller batches, and so ever more messages. */
+    private boolean mayGiveUp(long leftNs) {
+        long sliceNs = parts.world.tuning().sliceNs();
+        int workers = inTasks ? parts.driver.interruptibleWorkers() : 1;
+        return sliceNs - leftNs > sliceNs * workers / MOST_SHORTENING;
     }
 }

@@ -50,7 +50,7 @@ class StateFetcherTest {
                 new ShardRunner(
                         4,
                         null,
-                        new ShardScheduler(null, () -> nowNs),
+                        new ShardScheduler(null, 1, () -> nowNs),
                         new TaskSharing(null, null, null, null, HostSettings.of(1, 1 << 30)),
                         new UncommittedBytes(0, new Pages(), () -> 0),
                         null),
