@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that always have more to do share one worker. */
 class ShardSchedulerTest {
+    private static final int CORES = 2;
     private static final long SLICE_NS = 4_000_000;
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -33,6 +34,7 @@ class ShardSchedulerTest {
                     return !tasks.isEmpty();
                 }
             },
+            CORES,
             () -> nowNs);
 
     @Test
@@ -143,6 +145,17 @@ class ShardSchedulerTest {
         shard.objects = true;
         work(1000);
         assertThat(shard.slices).isBetween(450, 550);
+    }
+
+    @Test
+    void aShardsMailNeedsItsOwnWorkerOnlyWhileAnotherIsIdle() {
+        var shard = new ShardWithTasks(7, true);
+        assertThat(shard.seat.interruptibleWorkers()).isEqualTo(CORES);
+        shard.mail = true;
+        assertThat(shard.seat.interruptibleWorkers()).isOne();
+        var _ = new ShardWithTasks(7, true);
+        assertThat(scheduler.idleWorkers()).isZero();
+        assertThat(shard.seat.interruptibleWorkers()).isEqualTo(CORES);
     }
 
     private void work(int turns) {
