@@ -5,6 +5,7 @@ import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.consensus.ratis.VoterFolders;
+import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.input.NodeInput;
 import idem.cluster.ledger.NodeIdentity;
@@ -17,11 +18,13 @@ import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.time.ThreadLoop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.LinkListener;
@@ -65,6 +68,7 @@ public final class Node implements AutoCloseable {
 
     private final ProgramCache programs = new ProgramCache();
     private final ReplayProcess replays = new ReplayProcess();
+    private final RewireProcess rewiring = new RewireProcess();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -134,6 +138,7 @@ public final class Node implements AutoCloseable {
                     threads,
                     settings.allowFaults(),
                     () -> data.identity().history() != 0);
+            transport.revocations().useDataFolder(settings.data());
             return new Node(settings, data, transport);
         } catch (IOException | RuntimeException e) {
             if (transport != null) {
@@ -163,7 +168,8 @@ public final class Node implements AutoCloseable {
                 settings.cores(),
                 settings.worker(),
                 settings.zone(),
-                TwinJvm.isThisOne());
+                TwinJvm.isThisOne(),
+                Build.id());
         Path apart = settings.stateFolder();
         var partner = new PartnerFile(apart, settings.address(), transport.era());
         var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
@@ -251,6 +257,7 @@ public final class Node implements AutoCloseable {
         warmUp.close();
         checks.close();
         replays.close();
+        rewiring.close();
         watchdog.close();
         transport.close();
         member.close();
@@ -376,6 +383,16 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
+        public RecordLog changes() {
+            return data.changes();
+        }
+
+        @Override
+        public long wallClockMs() {
+            return System.currentTimeMillis();
+        }
+
+        @Override
         public ResultIndex index() {
             return index;
         }
@@ -426,6 +443,11 @@ public final class Node implements AutoCloseable {
                         return checks.objectionTo(plan, originals);
                     },
                     Thread.ofPlatform().name("second-check").daemon()::start);
+        }
+
+        @Override
+        public CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs) {
+            return rewiring.start(request, blobs);
         }
 
         @Override
