@@ -156,6 +156,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [finding-loops](finding-loops.md): how the first plain sums got into vectors with the same bits.
+- [a-node-of-many-cores](a-node-of-many-cores.md): why one node kept only half of its 32 cores busy.
 - [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.

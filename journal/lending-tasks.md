@@ -43,7 +43,7 @@ Lowering the priority of the workers and compilers, so that the network's thread
 which cost it 4.7 s before its first result. It was not kept.
 
 ## Weak
-- Tasks that are awaited at once, or whose shard has yet to finish one, are never lent. Nor do the other cores of its own node help a shard.
+- Tasks that are awaited at once, or whose shard has yet to finish one, are never lent. The other cores of its own node [now help a shard](a-node-of-many-cores.md).
 - A result from a borrower is trusted, as any node's is. But its shard does not compute it again, so the hashes that show a faulty machine in a replay blame the wrong one.
 
 ## Since then

@@ -57,7 +57,7 @@ More nodes add more. To see a run in which sampling is as cheap as with AVX-512,
 
 A first round met a busy host. Pekko took 23.0 s and 8 nodes 33.1, and the run on 2 nodes was cut off by the round's limit of 170 s, which also had to cover computing the right answer.
 Sampling is about 220 of those core-seconds. Two seconds pass before the run is accepted. So with AVX-512, Idem may well be behind.
-[It is.](../docs/performance.md) One node of 32 cores kept only about 20 of them busy, where eight nodes kept 29, and we have not found out why.
+[It is.](../docs/performance.md) One node of 32 cores kept only about 20 of them busy, where eight nodes kept 29, for [reasons that we found later](a-node-of-many-cores.md).
 
 ## Six new loops
 An independent review wrote them before it had read the compiler. Each figure is the time with AVX-512 over plain Java's, from one run of `scripts/bench-loops` on a busy machine.
@@ -80,6 +80,8 @@ A poll that did not count, and only read whether it had been nudged, would give 
 
 ## Tests done once
 - **Random loops:** 588,500 more, with no wrong result. 38,500 were of the compiler as it was, and the rest of this one, with a grammar that has long inner loops over hashed counters. Over a quarter of those had AVX-512, and the others AVX2, with and without subnormals.
-  With the earlier 190,000, that is still short of a million. They found one fault in this work, before it was merged: an unrolled loop that used its own mask failed to compile.
+  They found one fault in this work, before it was merged: an unrolled loop that used its own mask failed to compile.
+  Another 250,000 at `0fc815ae`, half at each width, were all right too; 152,971 of them ran in vectors. They were five batches of 25,000 for each, from the seeds 8100001000000 and 8200001000000 in steps of a million.
+  With the earlier 190,000, **that makes 1,028,500.**
 - **Planted faults:** `HardLoops` caught each of three: no test for a counter's carry, no stop for a rejected draw, and only the last stop kept.
 - **Mixed widths:** `small` with 50,000 samples gave the right bytes twice, on three node processes under random faults. Once a killed node came back with AVX2 among two with AVX-512, and once nodes without vectors came back with AVX-512.

@@ -27,6 +27,7 @@ public final class Simulation {
     private static final int MOST_VIOLATIONS = 3;
     private static final Map<String, String> HOST_COVERAGE = Map.of(
             "shards_restored", "shards restored from a checkpoint",
+            "tasks_shared", "tasks run by another worker of their node",
             "moves_from_interims", "shards moved with an interim checkpoint",
             "recoveries_from_interims", "shards recovered with an interim checkpoint");
 

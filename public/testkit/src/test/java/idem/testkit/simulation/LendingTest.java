@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
 import idem.engine.tasks.TaskLoan;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LendingTest {
     private static final int TASKS = 120;
     private static final Workload SHORT_VALUES = tasksOf(1);
-    private static final Tuning TUNING = new Tuning(Timeline.MS, 8, 1 << 20, false);
 
     @Test
     void oneObjectsTasksAreSharedAmongTheNodes() {
@@ -25,14 +25,6 @@ class LendingTest {
         assertThat(shared.cluster.timeline.nowNs()).isLessThan(alone.cluster.timeline.nowNs() * 6 / 10);
         assertThat(shared.finish().violations()).isEmpty();
         assertThat(shared.count("tasks_borrowed")).isGreaterThan(TASKS / 2);
-    }
-
-    /** A simulated node's cores share one clock, so this can't show the time that is saved. */
-    @Test
-    void oneObjectsTasksAreSharedAmongItsNodesCores() {
-        Script shared = oneNodeOf(3);
-        assertThat(shared.finish().violations()).isEmpty();
-        assertThat(shared.count("tasks_shared")).isGreaterThan(TASKS / 2);
     }
 
     @Test
@@ -89,20 +81,22 @@ class LendingTest {
                         .isEmpty());
     }
 
+    @Test
+    void idleWorkersRunTheirNodesTasksAndChangeNoResultUnderRandomFaults() {
+        Subject subject = Workload.sized(TasksTest.Paced.class, "steps=100", "lag=60", "work=300").subject();
+        List<Verdict> verdicts = LongStream.range(0, Long.getLong("idem.lending.schedules", 12))
+                .parallel()
+                .mapToObj(seed -> Simulation.run(subject, seed))
+                .toList();
+        assertThat(verdicts).filteredOn(verdict -> !verdict.violations().isEmpty()).isEmpty();
+        assertThat(verdicts).anyMatch(verdict -> verdict.coverage().of("tasks run by another worker of their node") > 10);
+    }
+
     private static Workload tasksOf(int words) {
         return Workload.sized(TasksTest.Paced.class, "steps=" + TASKS, "lag=" + TASKS, "work=6000", "words=" + words);
     }
 
     private static Script calm(Workload workload, int machines) {
-        return new Script(workload, Conditions.calm(machines, machines, TUNING));
-    }
-
-    /** The seed decides how many cores a node has. */
-    private static Script oneNodeOf(int cores) {
-        return LongStream.range(0, 100)
-                .mapToObj(seed -> new Script(SHORT_VALUES, Conditions.calm(1, 1, TUNING), seed))
-                .filter(script -> script.cluster.nodes.getFirst().cores == cores)
-                .findFirst()
-                .orElseThrow();
+        return new Script(workload, Conditions.calm(machines, machines, new Tuning(Timeline.MS, 8, 1 << 20, false)));
     }
 }
