@@ -83,13 +83,17 @@ class LendingTest {
 
     @Test
     void idleWorkersRunTheirNodesTasksAndChangeNoResultUnderRandomFaults() {
-        Subject subject = Workload.sized(TasksTest.Paced.class, "steps=100", "lag=60", "work=300").subject();
+        Subject subject = Workload.sized(TasksTest.Paced.class, "steps=100", "lag=60", "work=300")
+                .subject();
         List<Verdict> verdicts = LongStream.range(0, Long.getLong("idem.lending.schedules", 12))
                 .parallel()
                 .mapToObj(seed -> Simulation.run(subject, seed))
                 .toList();
-        assertThat(verdicts).filteredOn(verdict -> !verdict.violations().isEmpty()).isEmpty();
-        assertThat(verdicts).anyMatch(verdict -> verdict.coverage().of("tasks run by another worker of their node") > 10);
+        assertThat(verdicts)
+                .filteredOn(verdict -> !verdict.violations().isEmpty())
+                .isEmpty();
+        assertThat(verdicts)
+                .anyMatch(verdict -> verdict.coverage().of("tasks run by another worker of their node") > 10);
     }
 
     private static Workload tasksOf(int words) {
