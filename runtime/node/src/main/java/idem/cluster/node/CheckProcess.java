@@ -13,9 +13,9 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,15 +24,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does the {@link SecondCheck} in a process of its own. Even a small program's can take hundreds of megabytes, and must not
- * take them from the control group and other runs.
+ * take them from the control group and other runs. The process stays for the next check, since a new one would need half a second
+ * to load and compile its code, unless it has grown large. Only one thread at a time may use it.
  *
  * <pre>
- * standard input:  length:4 | originals | length:4 | plan
- * standard output: the objection, if the exit code says that there is one
+ * standard input, for each check:  length:4 | originals | length:4 | plan
+ * standard output, for each check: objects:1 | length:4 | the objection
  * </pre>
  */
 final class CheckProcess {
@@ -41,21 +43,24 @@ final class CheckProcess {
 
     private static final String REHEARSE = "rehearse";
     private static final int REHEARSALS = 20;
-    private static final int OBJECTS = 3;
-    private static final int MOST_TRIES = 3;
+    /** A process whose heap has grown beyond this ends, to give the memory back. */
+    private static final long MOST_KEPT_BYTES = 128 << 20;
+
     private static final Duration LOOK = Duration.ofSeconds(1);
     /** Looks are counted instead of time, since a pause of the whole machine stops both processes. */
     private static final int MOST_IDLE_LOOKS = 10;
 
     private final Process process;
-    private final byte[] originals;
-    private final CompletableFuture<?> originalsSent;
+    private CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
 
-    /** Has a new process begin with the code, which is nearly all of its work. It does not block. */
-    CheckProcess(Process process, byte[] originals) {
+    /** The code whose plan the process is waiting for. */
+    private byte @Nullable [] begun;
+
+    /** How many verdicts will come first that nobody wants. */
+    private int unwanted;
+
+    CheckProcess(Process process) {
         this.process = process;
-        this.originals = originals;
-        originalsSent = Tasks.call(() -> send(process, originals), Thread::startVirtualThread);
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -66,15 +71,28 @@ final class CheckProcess {
         if (List.of(arguments).contains(REHEARSE)) {
             rehearse(in);
         }
-        byte[] originals = in.readNBytes(in.readInt());
-        CompletableFuture<byte[]> plan = Tasks.call(
-                () -> in.readNBytes(in.readInt()), Thread.ofPlatform().daemon()::start);
-        Optional<String> objection = SecondCheck.objectionTo(plan::join, originals);
+        var out = new DataOutputStream(System.out);
+        while (checkNext(in, out) && Runtime.getRuntime().totalMemory() <= MOST_KEPT_BYTES) {}
+        System.exit(0);
+    }
+
+    /** Returns whether the code passed. If it did not, its check may have left a thread running, or a class half initialized. */
+    private static boolean checkNext(DataInputStream in, DataOutputStream out) throws IOException {
+        byte[] originals = read(in);
+        CompletableFuture<byte[]> plan =
+                Tasks.call(() -> read(in), Thread.ofPlatform().daemon()::start);
+        var passed = new AtomicBoolean();
+        Optional<String> objection = SecondCheck.objectionTo(
+                () -> {
+                    passed.set(true);
+                    return plan.join();
+                },
+                originals);
         // The node would take a broken pipe for a process that was killed.
         plan.join();
-        System.out.write(objection.orElse("").getBytes(UTF_8));
-        System.out.flush();
-        System.exit(objection.isPresent() ? OBJECTS : 0);
+        out.writeBoolean(objection.isPresent());
+        write(out, objection.orElse("").getBytes(UTF_8));
+        return passed.get();
     }
 
     /** Most of a new process's check goes on loading and compiling the check itself. So it practises until there is code to read. */
@@ -83,30 +101,6 @@ final class CheckProcess {
                 Submission.inShards(Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), 1);
         for (int left = REHEARSALS; left > 0 && in.available() == 0; left--) {
             var _ = SecondCheck.objectionTo(exercise.plan(), exercise.originals());
-        }
-    }
-
-    /** Starts a process for the check. */
-    interface Starter {
-        Process start() throws IOException;
-    }
-
-    /** Says why a plan must not run, if so. It blocks. */
-    static Optional<String> objectionTo(byte[] plan, byte[] originals) throws InterruptedException {
-        return objectionTo(plan, originals, CheckProcess::start);
-    }
-
-    /** A process that was killed or stopped says nothing against the plan, so another is tried. */
-    static Optional<String> objectionTo(byte[] plan, byte[] originals, Starter starter) throws InterruptedException {
-        for (int tries = 1; ; tries++) {
-            try {
-                return new CheckProcess(starter.start(), originals).finish(plan);
-            } catch (IOException e) {
-                if (tries == MOST_TRIES) {
-                    return Optional.of("the leader could not run a process for it (" + e.getMessage()
-                            + "); see that its machine has memory to spare, and submit again");
-                }
-            }
         }
     }
 
@@ -149,39 +143,87 @@ final class CheckProcess {
         return command;
     }
 
-    boolean isOf(byte[] code) {
-        return Arrays.equals(originals, code);
+    boolean isAlive() {
+        return process.isAlive();
     }
 
-    void abandon() {
-        process.destroyForcibly();
+    /** Says whether it has yet to read what it has been sent. */
+    boolean isBehind() {
+        return !sent.isDone();
     }
 
-    /** Says why a plan must not run, if so, and ends the process. It blocks. */
-    Optional<String> finish(byte[] plan) throws IOException, InterruptedException {
-        try {
-            Thread.startVirtualThread(() -> endIfIdle(process));
-            originalsSent.get();
-            send(process, plan).close();
-            String objection = new String(process.getInputStream().readAllBytes(), UTF_8);
-            return switch (process.waitFor()) {
-                case 0 -> Optional.empty();
-                case OBJECTS -> Optional.of(objection);
-                default -> throw new IOException("it ended with exit code " + process.exitValue());
-            };
-        } catch (ExecutionException e) {
-            throw new IOException("it did not read the code", e);
-        } finally {
-            abandon();
+    /** Has it begin with the code, which is nearly all of its work, unless it has begun with the same. It does not block. */
+    void begin(byte[] originals) {
+        if (!Arrays.equals(begun, originals)) {
+            dropBegun();
+            send(originals);
+            begun = originals;
         }
     }
 
-    private static OutputStream send(Process process, byte[] blob) throws IOException {
-        var out = new DataOutputStream(process.getOutputStream());
+    /** Ends the check that has begun, if any, by giving it an empty plan. It does not block. */
+    void dropBegun() {
+        if (begun != null) {
+            send(new byte[0]);
+            unwanted++;
+            begun = null;
+        }
+    }
+
+    /** Says why a plan must not run, if so. It blocks, and throws if the process has ended, or has been stopped. */
+    Optional<String> objectionTo(byte[] plan, byte[] originals) throws IOException {
+        begin(originals);
+        send(plan);
+        begun = null;
+        Thread watch = Thread.startVirtualThread(() -> endIfIdle(process));
+        try {
+            for (; unwanted > 0; unwanted--) {
+                var _ = readVerdict();
+            }
+            return readVerdict();
+        } catch (EOFException e) {
+            throw new IOException(
+                    "it ended with exit code " + process.onExit().join().exitValue(), e);
+        } finally {
+            watch.interrupt();
+        }
+    }
+
+    void end() {
+        process.destroyForcibly();
+    }
+
+    private Optional<String> readVerdict() throws IOException {
+        var in = new DataInputStream(process.getInputStream());
+        int objects = in.readUnsignedByte();
+        while (objects > 1) {
+            // This is text from the JVM itself, or from an agent.
+            objects = in.readUnsignedByte();
+        }
+        String objection = new String(read(in), UTF_8);
+        return objects == 1 ? Optional.of(objection) : Optional.empty();
+    }
+
+    /** A write fails only if the process has ended, which the reader of its verdict finds out. */
+    private void send(byte[] blob) {
+        sent = sent.thenCompose(_ -> Tasks.call(
+                () -> {
+                    write(new DataOutputStream(process.getOutputStream()), blob);
+                    return true;
+                },
+                Thread.ofPlatform().name("to-check").daemon()::start));
+    }
+
+    private static void write(DataOutputStream out, byte[] blob) throws IOException {
         out.writeInt(blob.length);
         out.write(blob);
         out.flush();
-        return out;
+    }
+
+    private static byte[] read(DataInputStream in) throws IOException {
+        byte[] blob = new byte[in.readInt()];
+        in.readFully(blob);
+        return blob;
     }
 
     /** A check waits for nothing, so one that uses no CPU at all has been stopped, and would hold up every later one. */

@@ -3,9 +3,9 @@ package idem.cluster.node;
 import idem.engine.plan.SecondCheck;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -18,22 +18,38 @@ final class CheckQueue implements AutoCloseable {
     /** The client may have given up, or its input may have been refused. */
     private static final long PLAN_AWAITED_S = 60;
 
+    private static final int MOST_TRIES = 3;
+
     private final boolean ownsProcess;
+    private final Starter starter;
+
+    /** Is held by whoever uses the process. */
     private final Lock checking = new ReentrantLock();
-    private final AtomicReference<@Nullable CheckProcess> begun = new AtomicReference<>();
-    private final AtomicReference<@Nullable Process> spare = new AtomicReference<>();
+
+    private long begunChecks;
+    private @Nullable CheckProcess process;
     private boolean closed;
+
+    /** Starts a process for the checks. */
+    interface Starter {
+        Process start() throws IOException;
+    }
 
     /** A node that does not own its process checks in that process. */
     CheckQueue(boolean ownsProcess) {
-        this.ownsProcess = ownsProcess;
+        this(ownsProcess, CheckProcess::start);
     }
 
-    /** Has a process ready for the next code that is sent ahead. It only saves time. */
-    synchronized void prepare() {
+    CheckQueue(boolean ownsProcess, Starter starter) {
+        this.ownsProcess = ownsProcess;
+        this.starter = starter;
+    }
+
+    /** Has a process ready for the first check. It only saves time. */
+    void prepare() {
         try {
-            if (ownsProcess && !closed && spare.get() == null) {
-                spare.set(CheckProcess.startSpare());
+            if (ownsProcess) {
+                var _ = liveProcess(CheckProcess::startSpare);
             }
         } catch (IOException _) {
             // The check starts its own, and says what is wrong if it can't.
@@ -44,15 +60,12 @@ final class CheckQueue implements AutoCloseable {
     void begin(byte[] originals) throws IOException {
         if (ownsProcess && checking.tryLock()) {
             try {
-                CheckProcess earlier = begun.get();
-                if (earlier == null || !earlier.isOf(originals)) {
-                    abandon(earlier);
-                    Process ready = spare.getAndSet(null);
-                    var next = new CheckProcess(
-                            ready != null && ready.isAlive() ? ready : CheckProcess.start(), originals);
-                    begun.set(next);
+                CheckProcess live = liveProcess(starter);
+                if (!live.isBehind()) {
+                    live.begin(originals);
+                    long check = ++begunChecks;
                     CompletableFuture.delayedExecutor(PLAN_AWAITED_S, TimeUnit.SECONDS)
-                            .execute(() -> abandon(next));
+                            .execute(() -> dropIfLatest(check, live));
                 }
             } finally {
                 checking.unlock();
@@ -61,7 +74,7 @@ final class CheckQueue implements AutoCloseable {
     }
 
     /** Says why a plan must not run, if so. It blocks. */
-    Optional<String> objectionTo(byte[] plan, byte[] originals) throws InterruptedException {
+    Optional<String> objectionTo(byte[] plan, byte[] originals) {
         checking.lock();
         try {
             return ownsProcess ? checkApart(plan, originals) : SecondCheck.objectionTo(plan, originals);
@@ -73,29 +86,55 @@ final class CheckQueue implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        Optional.ofNullable(spare.getAndSet(null)).ifPresent(Process::destroyForcibly);
-        abandon(begun.get());
+        endProcess();
     }
 
-    private Optional<String> checkApart(byte[] plan, byte[] originals) throws InterruptedException {
-        CheckProcess early = begun.getAndSet(null);
-        if (early != null) {
+    /** A process that has ended or been stopped says nothing against the plan, so a new one is tried. */
+    private Optional<String> checkApart(byte[] plan, byte[] originals) {
+        // The first may be one that was about to end anyway, and does not count.
+        for (int tries = 0; ; tries++) {
             try {
-                if (early.isOf(originals)) {
-                    return early.finish(plan);
+                return liveProcess(starter).objectionTo(plan, originals);
+            } catch (IOException e) {
+                endProcess();
+                if (tries == MOST_TRIES) {
+                    return Optional.of("the leader could not run a process for it (" + e.getMessage()
+                            + "); see that its machine has memory to spare, and submit again");
                 }
-            } catch (IOException _) {
-                // It was killed or stopped, which says nothing against the plan.
-            } finally {
-                early.abandon();
+            } catch (RuntimeException | Error e) {
+                // Its verdict is unread, and would be taken for that of the next check.
+                endProcess();
+                throw e;
             }
         }
-        return CheckProcess.objectionTo(plan, originals);
     }
 
-    private void abandon(@Nullable CheckProcess unclaimed) {
-        if (unclaimed != null && begun.compareAndSet(unclaimed, null)) {
-            unclaimed.abandon();
+    private void dropIfLatest(long check, CheckProcess begunBy) {
+        if (checking.tryLock()) {
+            try {
+                if (check == begunChecks) {
+                    begunBy.dropBegun();
+                }
+            } finally {
+                checking.unlock();
+            }
+        }
+    }
+
+    private synchronized CheckProcess liveProcess(Starter ifNone) throws IOException {
+        if (closed) {
+            throw new CancellationException("the node is stopping");
+        }
+        if (process == null || !process.isAlive()) {
+            process = new CheckProcess(ifNone.start());
+        }
+        return process;
+    }
+
+    private synchronized void endProcess() {
+        if (process != null) {
+            process.end();
+            process = null;
         }
     }
 }

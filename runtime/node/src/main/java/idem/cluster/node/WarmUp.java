@@ -78,10 +78,7 @@ final class WarmUp implements AutoCloseable {
     private void run(Duration length) {
         try {
             awaitCalm();
-            Leader leader = member.membership().currentLeader();
-            if (leader != null && leader.address().equals(settings.address())) {
-                checks.prepare();
-            }
+            prepareChecksIfLeading();
             var submission = Submission.inShards(
                     Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
             int results;
@@ -137,11 +134,21 @@ final class WarmUp implements AutoCloseable {
         while (member.hosts().isEmpty() && (isVoter() || System.nanoTime() - startNs < USUAL_JOIN.toNanos())) {
             Thread.sleep(POLL);
         }
+        if (settings.cores() > 1) {
+            prepareChecksIfLeading();
+        }
         // A run that is under way is heard of just after joining.
         Thread.sleep(POLL);
         for (int before = 0; isVoter() && before < liveNodes(); ) {
             before = liveNodes();
             Thread.sleep(VOTERS_CALM);
+        }
+    }
+
+    private void prepareChecksIfLeading() {
+        Leader leader = member.membership().currentLeader();
+        if (leader != null && leader.address().equals(settings.address())) {
+            checks.prepare();
         }
     }
 

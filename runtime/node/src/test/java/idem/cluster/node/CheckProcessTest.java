@@ -12,6 +12,7 @@ import idem.verifier.Verifier;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -25,15 +26,16 @@ class CheckProcessTest {
     }
 
     @Test
-    void aSoundProgramPasses() throws InterruptedException {
-        assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals())).isEmpty();
+    void aSoundProgramPasses() {
+        assertThat(objectionTo(sound.plan(), sound.originals(), CheckProcess::start))
+                .isEmpty();
     }
 
     @Test
-    void soItDoesIfTheFirstProcessIsKilled() throws InterruptedException {
+    void soItDoesIfTheFirstProcessIsKilled() {
         var killed = new AtomicBoolean();
 
-        assertThat(CheckProcess.objectionTo(sound.plan(), sound.originals(), () -> {
+        assertThat(objectionTo(sound.plan(), sound.originals(), () -> {
                     Process process = CheckProcess.start();
                     return killed.getAndSet(true) ? process : process.destroyForcibly();
                 }))
@@ -51,7 +53,7 @@ class CheckProcessTest {
                     .isZero();
             var used = new AtomicBoolean();
 
-            assertThat(CheckProcess.objectionTo(
+            assertThat(objectionTo(
                             sound.plan(),
                             sound.originals(),
                             () -> used.getAndSet(true) ? CheckProcess.start() : stopped))
@@ -62,9 +64,8 @@ class CheckProcessTest {
     }
 
     @Test
-    void anObjectionComesBack() throws InterruptedException {
-        assertThat(CheckProcess.objectionTo(
-                        sound.plan(), submission(Nothing.class).originals()))
+    void anObjectionComesBack() {
+        assertThat(objectionTo(sound.plan(), submission(Nothing.class).originals(), CheckProcess::start))
                 .get()
                 .asString()
                 .startsWith("its class ")
@@ -72,7 +73,7 @@ class CheckProcessTest {
     }
 
     @Test
-    void codeThatWasSentAheadVouchesOnlyForItself() throws IOException, InterruptedException {
+    void codeThatWasSentAheadVouchesOnlyForItself() throws IOException {
         byte[] other = submission(Nothing.class).originals();
         try (var checks = new CheckQueue(true)) {
             checks.begin(sound.originals());
@@ -87,13 +88,47 @@ class CheckProcessTest {
     }
 
     @Test
-    void aSpareProcessJudgesTheCodeThatItIsSentAndNotWhatItPractisedOn() throws IOException, InterruptedException {
+    void aSpareProcessJudgesTheCodeThatItIsSentAndNotWhatItPractisedOn() {
         Submission other = submission(Nothing.class);
 
-        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(other.plan()))
+        assertThat(objectionTo(other.plan(), other.originals(), CheckProcess::startSpare))
                 .isEmpty();
-        assertThat(new CheckProcess(CheckProcess.startSpare(), other.originals()).finish(sound.plan()))
+        assertThat(objectionTo(sound.plan(), other.originals(), CheckProcess::startSpare))
                 .isPresent();
+    }
+
+    @Test
+    void oneProcessGivesEachOfManyPlansItsOwnVerdict() throws IOException {
+        Submission other = submission(Nothing.class);
+        var started = new AtomicInteger();
+        try (var checks = new CheckQueue(true, () -> {
+            started.incrementAndGet();
+            return CheckProcess.start();
+        })) {
+            for (int round = 0; round < 3; round++) {
+                checks.begin(other.originals());
+                assertThat(checks.objectionTo(sound.plan(), sound.originals())).isEmpty();
+                assertThat(checks.objectionTo(other.plan(), sound.originals())).isPresent();
+                assertThat(checks.objectionTo(other.plan(), other.originals())).isEmpty();
+            }
+        }
+        assertThat(started).hasValue(1);
+    }
+
+    @Test
+    void aProcessThatHasRefusedCodeEnds() throws IOException, InterruptedException {
+        Process process = CheckProcess.start();
+        try (var checks = new CheckQueue(true, () -> process)) {
+            assertThat(checks.objectionTo(sound.plan(), new byte[] {1, 2, 3})).contains("a message can't be inflated");
+
+            assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
+        }
+    }
+
+    private static Optional<String> objectionTo(byte[] plan, byte[] originals, CheckQueue.Starter starter) {
+        try (var checks = new CheckQueue(true, starter)) {
+            return checks.objectionTo(plan, originals);
+        }
     }
 
     private static Submission submission(Class<? extends Program> program) {
