@@ -6,6 +6,9 @@ import idem.cluster.local.LocalNode;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.local.StartCache;
 import idem.cluster.protocol.VoterId;
+import idem.engine.ports.ChunkedBlob;
+import idem.workloads.Generator;
+import idem.workloads.Size;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -15,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -81,18 +85,45 @@ public final class Training {
         }
     }
 
-    /** The program has many objects, since the time that a client takes grows with those. */
+    /** Runs command lines one after another, in a JVM that records them. Each is one argument, with a word on each line. */
+    public static void main(String[] commands) {
+        for (String command : commands) {
+            int exitCode = IdemCommand.execute(
+                    new PrintWriter(Writer.nullWriter()),
+                    new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+                    command.lines().toArray(String[]::new));
+            if (exitCode != ExitCode.DONE) {
+                System.exit(exitCode);
+            }
+        }
+        System.exit(ExitCode.DONE);
+    }
+
+    /** The time that a client takes grows with the objects and with the input, so it is given much of each. */
     private static void recordClient(StartCache cache, Path file, Path cluster)
             throws IOException, InterruptedException {
+        Path small = cluster.resolve("small");
+        Path large = cluster.resolve("large");
+        Generator.write(Size.SMALL, 1, small);
+        Generator.write(Size.MEDIUM, 1, large);
+        // Large files are hashed in another way.
+        Files.write(small.resolve("unread"), new byte[2 * ChunkedBlob.CHUNK_BYTES]);
+        String place = "--cluster=" + cluster;
         Path draft = Files.createTempFile(file.getParent(), "draft-", ".aot");
         try {
             List<String> command = new ArrayList<>(cache.javaToRecordClient(draft));
-            command.addAll(List.of(IdemCommand.class.getName(), "submit", "fanout", "--set", "holders=20000"));
-            command.addAll(List.of(
-                    "--cluster",
-                    cluster.toString(),
-                    "--out",
-                    cluster.resolve("results").toString()));
+            Collections.addAll(
+                    command,
+                    Training.class.getName(),
+                    String.join(
+                            "\n",
+                            "submit",
+                            "fanout",
+                            "--set=holders=20000",
+                            place,
+                            "--out=" + cluster.resolve("results")),
+                    String.join("\n", "submit", "catloss", "--input=" + small, place, "--json"),
+                    String.join("\n", "check", "catloss", "--input=" + large));
             Process client =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
             String said = new String(client.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
