@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -73,7 +74,9 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Supplier<Input
                 inputHashes.get().entry());
     }
 
-    SubmittedRun submitTo(ClusterClient client, UUID identity, RunOptions booking, PrintWriter err) {
+    /** @param onStage is told of each stage that has ended, on any thread */
+    SubmittedRun submitTo(
+            ClusterClient client, UUID identity, RunOptions booking, PrintWriter err, Consumer<String> onStage) {
         if (booking.checks().audit()) {
             PartialAudit.requireAuditable(program);
         }
@@ -82,8 +85,14 @@ record Candidate(String name, CheckedProgram program, byte[] jar, Supplier<Input
         var upload = new AtomicReference<>(UploadProgress.NONE);
         try (var _ = new ProgressLine(
                 err, () -> "handing " + name + " to the cluster" + describe(requireNonNull(upload.get())))) {
-            id = client.submit(identity, booking, name, program, jar, inputHashes, upload::set);
+            id = client.submit(identity, booking, name, program, jar, inputHashes, progress -> {
+                upload.set(progress);
+                if (progress.totalBytes() > 0 && progress.storedBytes() == progress.totalBytes()) {
+                    onStage.accept(Units.bytes(progress.totalBytes()) + " of input are stored");
+                }
+            });
         }
+        onStage.accept("the run is accepted");
         UploadProgress stored = requireNonNull(upload.get());
         if (stored.totalBytes() > ChunkedBlob.CHUNK_BYTES) {
             err.println("sent " + Units.bytes(stored.sentBytes()) + " of input"

@@ -73,7 +73,7 @@ final class RunCommand extends Subcommand {
                 TwinSubmitter.requireNodes(client.status());
             }
             UUID identity = UUID.randomUUID();
-            SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE.with(checks), stderr());
+            SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE.with(checks), stderr(), _ -> {});
             json.nameRun(run.id(), run.identity());
             archiver.ifPresent(run::archiveWith);
             cluster.keepFolder(true);

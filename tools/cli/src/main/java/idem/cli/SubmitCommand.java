@@ -50,6 +50,9 @@ final class SubmitCommand extends Subcommand {
     @Mixin
     private CheckOptions checks = new CheckOptions();
 
+    @Mixin
+    private TimingsOption timings = new TimingsOption();
+
     @Option(
             names = "--twin-elsewhere",
             description = "Confirm the run, and leave its twin to be wired on another machine, with --twin-of.")
@@ -90,6 +93,8 @@ final class SubmitCommand extends Subcommand {
         RunOptions booking = options.booking();
         HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
         program.use(hashes);
+        timings.reached("the options are read");
+        var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
@@ -145,6 +150,7 @@ final class SubmitCommand extends Subcommand {
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
         RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(client));
+        timings.reached("the objects are wired");
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
@@ -162,7 +168,7 @@ final class SubmitCommand extends Subcommand {
         }
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
-            SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
+            SubmittedRun run = candidate.submitTo(client, identity, booking, stderr(), timings::reached);
             String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";
             lastWords.replace(goesOn);
             if (twinOf == null) {
@@ -188,6 +194,7 @@ final class SubmitCommand extends Subcommand {
             }
             stderr().println(news);
             archiver.ifPresent(run::archiveWith);
+            run.onStage(timings::reached);
             return run.followAndReport(out, manifest, json, stderr());
         }
     }

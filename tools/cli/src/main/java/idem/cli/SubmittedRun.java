@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class SubmittedRun {
     private long endNs;
     private @Nullable Duration timeout;
     private @Nullable Archiver archiver;
+    private Consumer<String> onStage = _ -> {};
     private volatile String news = "waiting for the cluster";
 
     /** How a run stopped. It has an outcome only if it went on to its end. */
@@ -80,6 +82,11 @@ final class SubmittedRun {
         archiver = given;
     }
 
+    /** Has {@link #follow} say when each stage has ended. */
+    void onStage(Consumer<String> listener) {
+        onStage = listener;
+    }
+
     /** Follows the run through any outage, prints its summary, and returns the exit code. */
     int followAndReport(@Nullable OutOption out, ManifestOption manifest, JsonOption json, PrintWriter err)
             throws IOException {
@@ -113,6 +120,9 @@ final class SubmittedRun {
                     identity,
                     result -> {
                         endNs = System.nanoTime();
+                        if (saved.isEmpty()) {
+                            onStage.accept("the first result is saved");
+                        }
                         saved.add(result);
                         if (out != null) {
                             downloads.start(result, out, failure -> warnOnce(failure, err));
@@ -124,6 +134,7 @@ final class SubmittedRun {
                             throwIfOverdue(news);
                         }
                     });
+            onStage.accept("the run has ended");
             news = StatusReport.line(status) + "; fetching its results";
             endNs = saved.isEmpty() ? System.nanoTime() : endNs;
             if (out != null) {
