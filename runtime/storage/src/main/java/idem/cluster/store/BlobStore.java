@@ -119,7 +119,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** A run that has begun outlasts full disks. */
     private Put put(Operation<BlobRef> put, Content content) {
-        return new Put(put, disks, content, this::neighbours, why -> {
+        return new Put(put, disks, content, Put.Route.DIRECT, this::neighbours, why -> {
             log.report("a run is waiting: " + why);
             shortages.put(put, why);
             put.atEnd(() -> shortages.remove(put));

@@ -34,6 +34,17 @@ final class Put {
     private static final long LAYER_WAITS_FOR_ROOM_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
+    /** How the bytes get to the disks. */
+    enum Route {
+        DIRECT,
+
+        /**
+         * They go to one disk, and the others fetch them from there. That takes twice as long, but spares the sender's link. Whatever replaces
+         * a copy that fails or stalls is sent directly.
+         */
+        RELAYED
+    }
+
     private final Disks disks;
     private final Content content;
     private final Supplier<List<Disk>> candidates;
@@ -44,6 +55,7 @@ final class Put {
     private final Consumer<String> onShortage;
     private final CompletableFuture<Boolean> fullyHeld = new CompletableFuture<>();
     private final long beganNs;
+    private Route route;
     private long patienceNs;
     private boolean wasShort;
     private @Nullable BlobRef stored;
@@ -58,11 +70,13 @@ final class Put {
             Operation<BlobRef> operation,
             Disks disks,
             Content content,
+            Route route,
             Supplier<List<Disk>> candidates,
             Consumer<String> onShortage) {
         this.operation = operation;
         this.disks = disks;
         this.content = content;
+        this.route = route;
         this.candidates = candidates;
         this.onShortage = onShortage;
         this.patienceNs = FIRST_PATIENCE_NS + content.syncAllowanceNs();
@@ -148,14 +162,30 @@ final class Put {
 
     private void startUploads(CopyRule target) {
         List<Integer> begun = idsOf(hopeful());
-        if (target.wantsMoreThan(begun)) {
-            target.additions(
-                            begun,
-                            candidates.get().stream()
-                                    .filter(this::isWorthTrying)
-                                    .toList())
-                    .forEach(disk -> uploads.put(disk.id(), new Upload(disks, disk, content, this::uploadEnded)));
+        if (!target.wantsMoreThan(begun)) {
+            return;
         }
+        List<Disk> further = target.additions(
+                begun, candidates.get().stream().filter(this::isWorthTrying).toList());
+        if (route == Route.RELAYED && uploads.isEmpty()) {
+            // The best is mostly the same voter, whose link must not carry every blob.
+            further.stream()
+                    .skip(disks.loop().random().nextInt(Math.max(1, further.size())))
+                    .findFirst()
+                    .ifPresent(disk -> start(disk, null));
+        } else if (route == Route.DIRECT || begun.isEmpty()) {
+            route = Route.DIRECT;
+            further.forEach(disk -> start(disk, null));
+        } else {
+            inState(Upload.State.SYNCED).findFirst().ifPresent(first -> {
+                route = Route.DIRECT;
+                further.forEach(disk -> start(disk, first.disk()));
+            });
+        }
+    }
+
+    private void start(Disk disk, @Nullable Disk source) {
+        uploads.put(disk.id(), new Upload(disks, disk, content, source, this::uploadEnded));
     }
 
     private boolean isWorthTrying(Disk disk) {
