@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ final class Submitter {
     private final BlobClient blobs;
     private final Transfers transfers;
     private final EarlyUploads earlyUploads;
+    private final AtomicBoolean sendsAhead = new AtomicBoolean();
     private volatile int expectedCores;
 
     Submitter(LeaderClient line, BlobClient blobs, Transfers transfers) {
@@ -51,11 +53,9 @@ final class Submitter {
     }
 
     void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files) throws InterruptedException {
+        sendsAhead.set(true);
         line.status();
-        byte[] originals = SecondCheck.encode(code.join());
-        if (originals.length <= Request.BeginCheck.MOST_BYTES) {
-            line.tell(new Request.BeginCheck(originals));
-        }
+        beginCheck(code.join());
         earlyUploads.storeUntilTaken(files);
     }
 
@@ -68,6 +68,9 @@ final class Submitter {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
+        if (!sendsAhead.getAndSet(false)) {
+            beginCheck(program.originals());
+        }
         int[] cores = coresByNode(cluster);
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
@@ -158,6 +161,16 @@ final class Submitter {
             throw new ClusterException(refused.why());
         }
         return (Reply.Admission) reply;
+    }
+
+    /** Has the leader check the code while this client gets on with the rest. It does not wait for the leader. */
+    private void beginCheck(Originals code) {
+        Thread.startVirtualThread(() -> {
+            byte[] originals = SecondCheck.encode(code);
+            if (originals.length <= Request.BeginCheck.MOST_BYTES) {
+                line.tell(new Request.BeginCheck(originals));
+            }
+        });
     }
 
     /** Takes the nodes that are yet to come to be like the largest that is live. */

@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.protocol.Leader;
 import idem.cluster.warmup.Exercise;
 import idem.engine.plan.ProgramCache;
 import idem.engine.plan.Submission;
@@ -132,10 +131,11 @@ final class WarmUp implements AutoCloseable {
     private void awaitCalm() throws InterruptedException {
         long startNs = System.nanoTime();
         while (member.hosts().isEmpty() && (isVoter() || System.nanoTime() - startNs < USUAL_JOIN.toNanos())) {
+            // A run may come as soon as the nodes have joined. A leader with one core needs that for the joins.
+            if (settings.cores() > 1) {
+                prepareChecksIfLeading();
+            }
             Thread.sleep(POLL);
-        }
-        if (settings.cores() > 1) {
-            prepareChecksIfLeading();
         }
         // A run that is under way is heard of just after joining.
         Thread.sleep(POLL);
@@ -146,8 +146,7 @@ final class WarmUp implements AutoCloseable {
     }
 
     private void prepareChecksIfLeading() {
-        Leader leader = member.membership().currentLeader();
-        if (leader != null && leader.address().equals(settings.address())) {
+        if (member.seats().leading().isPresent()) {
             checks.prepare();
         }
     }

@@ -10,6 +10,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
