@@ -330,7 +330,9 @@ public final class Coordinator {
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
         boolean due = seemsOver || churn.wantsCheckpoint() || now.epoch().isUrgent() || scheduler.isDue(nowNs);
-        boolean mayMove = !results.isWithholding() && !(due && movedSinceCommit(now.course()));
+        // A move would begin the search for the end again.
+        boolean isEnding = seemsOver && termination.census().held() == 0;
+        boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.course()));
         boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);

@@ -1,0 +1,28 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.HostSettings;
+import idem.examples.stencil.Stencil;
+import org.junit.jupiter.api.Test;
+
+/** Finding that a run is over takes three epochs in a row, and any move begins that count again. */
+class EndingTest {
+    @Test
+    void shardsThatHaveNothingLeftToDoStayWhereTheyAre() {
+        var settings = new HostSettings(1, 1 << 30, Script.TUNING);
+        // With such slow disks the placer gets a turn between two epochs, and it would gather this run.
+        var script = new Script(
+                Workload.sized(Stencil.class, "width=5", "height=4", "steps=20", "report_every=20"),
+                new Conditions(20, 20, settings, MS / 500, MS / 50, 20 * MS, 700 * MS, SECOND, 0, 0));
+        script.runUntilSaved(1);
+        int[] owners = script.state().course().nodes();
+
+        script.runUntil(() -> script.state().course().ended());
+
+        assertThat(script.state().course().nodes()).isEqualTo(owners);
+        assertThat(script.finish().violations()).isEmpty();
+    }
+}
