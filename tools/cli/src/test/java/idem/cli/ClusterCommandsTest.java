@@ -66,7 +66,15 @@ class ClusterCommandsTest {
             succeed("submit", "tally", "--cluster", cluster, "--input", endless, "--detach");
             assertThat(succeed("status", "--cluster", cluster)).contains("nodes are live", "tally: running");
             assertThat(succeed("cancel", "--cluster", cluster)).contains("tally: cancelled");
-            succeed("submit", "hello", "--cluster", cluster, "--out", folder.resolve("first"));
+            Invocation timed = Invocation.of(
+                    "submit", "hello", "--cluster", cluster, "--out", folder.resolve("first"), "--timings");
+            assertThat(timed.exitCode()).as(timed.err()).isZero();
+            assertThat(timed.err())
+                    .containsSubsequence(
+                            " s: the code is checked",
+                            " s: the run is accepted",
+                            " s: the first result is saved",
+                            " s: the run has ended");
             assertThat(succeed("status", 2, "--cluster", cluster, "--json"))
                     .contains("\"phase\":\"finished\"", "\"objects\":2,\"requests\":2")
                     .doesNotContain("\"objects\":0", "\"requests\":0");

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +88,20 @@ class LauncherTest {
         jdk("jdks/good", "25");
         assertThat(launch("", "IDEM_C2=no ./idem run a"))
                 .isEqualTo(new Shell(ExitCode.BAD_USAGE_OR_INPUT, "idem: IDEM_C2 must be on or off, not 'no'\n"));
+    }
+
+    /** Without them the JVM passes over every cache of classes, and says nothing. */
+    @Test
+    void aSubmissionKeepsCompressedReferencesOnALargeMachine() throws Exception {
+        jdk("jdks/good", "25");
+        String options = Stream.of(launch("", "./idem submit a").output().split(" "))
+                .filter(word -> word.startsWith("-XX:"))
+                .collect(Collectors.joining(" "));
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+        assertThat(launch("", "'" + java + "' -XX:MaxRAM=200g " + options + " -Xms8m -XX:+PrintFlagsFinal -version")
+                        .output())
+                .containsPattern("UseCompressedOops += true");
     }
 
     private String refusal(String javaHome) throws Exception {
