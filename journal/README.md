@@ -126,6 +126,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
+- [before-and-after-a-run](before-and-after-a-run.md): a time for each stage from the launch to the first result, and from the last result to the exit.
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.

@@ -2,13 +2,15 @@ package idem.engine.plan;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,6 +31,15 @@ record Packing(List<byte[]> packs, int[] firstPack, int[] lastPack) {
     /** Every node is told of every pack, so there must not be too many. */
     private static final int MOST_PARTS = 16;
 
+    /** Hubs are the last shards, and the likeliest to be large, so this many of those are begun first. */
+    private static final int EARLY_HUBS = 16;
+
+    /** Only so many images are queued, so that a full pack is sealed and on its way while later ones are being written. */
+    private static final int IMAGES_AHEAD = 128;
+
+    /** A small image, or else the packs of a large one. */
+    private record Written(byte[] smallImage, List<byte[]> ownPacks) {}
+
     /** Writes and packs the images on all cores, and hands each pack to {@code onPack} as soon as it is made. */
     static Packing of(int shards, IntFunction<byte[]> imageOf, Consumer<byte[]> onPack) {
         Function<Map<Integer, byte[]>, byte[]> seal = images -> {
@@ -36,49 +47,75 @@ record Packing(List<byte[]> packs, int[] firstPack, int[] lastPack) {
             onPack.accept(pack);
             return pack;
         };
-        // Hubs are the last shards, and the likeliest to be large, so they go first.
-        byte[][] smallImages = new byte[shards][];
-        Map<Integer, List<byte[]>> parts = new ConcurrentHashMap<>();
-        var next = new AtomicInteger(shards);
-        IntStream.range(0, shards).parallel().forEach(_ -> {
-            int shard = next.decrementAndGet();
-            byte[] image = imageOf.apply(shard);
-            if (image.length < LEAST_PACK_BYTES) {
-                smallImages[shard] = image;
-            } else {
-                parts.put(
-                        shard,
-                        cut(image).map(part -> seal.apply(Map.of(shard, part))).toList());
-            }
-        });
+        Map<Integer, ForkJoinTask<Written>> writing = new HashMap<>();
+        IntConsumer begin = shard -> writing.computeIfAbsent(
+                shard,
+                _ -> ForkJoinTask.adapt(() -> written(shard, imageOf.apply(shard), seal))
+                        .fork());
+        IntStream.range(Math.max(0, shards - EARLY_HUBS), shards).forEach(begin);
+        IntStream.range(0, Math.min(IMAGES_AHEAD, shards)).forEach(begin);
 
         List<Supplier<byte[]>> packs = new ArrayList<>();
         int[] firstPack = new int[shards];
         int[] lastPack = new int[shards];
-        Map<Integer, byte[]> open = Map.of();
-        int openPack = 0;
-        long openBytes = LEAST_PACK_BYTES;
+        SharedPack open = null;
         for (int shard = 0; shard < shards; shard++) {
-            List<byte[]> own = parts.get(shard);
-            if (own != null) {
+            if (shard + IMAGES_AHEAD < shards) {
+                begin.accept(shard + IMAGES_AHEAD);
+            }
+            Written written = Objects.requireNonNull(writing.remove(shard)).join();
+            if (!written.ownPacks.isEmpty()) {
                 firstPack[shard] = packs.size();
-                own.forEach(part -> packs.add(() -> part));
+                written.ownPacks.forEach(part -> packs.add(() -> part));
                 lastPack[shard] = packs.size() - 1;
                 continue;
             }
-            if (openBytes >= LEAST_PACK_BYTES) {
-                Map<Integer, byte[]> images = new TreeMap<>();
-                open = images;
-                openPack = packs.size();
-                openBytes = 0;
-                packs.add(() -> seal.apply(images));
+            if (open == null) {
+                open = new SharedPack(packs.size(), seal);
+                packs.add(open.sealing::join);
             }
-            firstPack[shard] = openPack;
-            lastPack[shard] = openPack;
-            open.put(shard, smallImages[shard]);
-            openBytes += smallImages[shard].length;
+            firstPack[shard] = open.number;
+            lastPack[shard] = open.number;
+            if (open.add(shard, written.smallImage) >= LEAST_PACK_BYTES) {
+                var _ = open.sealing.fork();
+                open = null;
+            }
         }
-        return new Packing(packs.parallelStream().map(Supplier::get).toList(), firstPack, lastPack);
+        if (open != null) {
+            var _ = open.sealing.fork();
+        }
+        return new Packing(packs.stream().map(Supplier::get).toList(), firstPack, lastPack);
+    }
+
+    private static final class SharedPack {
+        final int number;
+        final ForkJoinTask<byte[]> sealing;
+        private final Map<Integer, byte[]> images = new TreeMap<>();
+        private long bytes;
+
+        SharedPack(int number, Function<Map<Integer, byte[]>, byte[]> seal) {
+            this.number = number;
+            sealing = ForkJoinTask.adapt(() -> {
+                byte[] pack = seal.apply(images);
+                images.clear();
+                return pack;
+            });
+        }
+
+        /** Returns the size of all its images. */
+        long add(int shard, byte[] image) {
+            images.put(shard, image);
+            bytes += image.length;
+            return bytes;
+        }
+    }
+
+    private static Written written(int shard, byte[] image, Function<Map<Integer, byte[]>, byte[]> seal) {
+        return image.length < LEAST_PACK_BYTES
+                ? new Written(image, List.of())
+                : new Written(
+                        new byte[0],
+                        cut(image).map(part -> seal.apply(Map.of(shard, part))).toList());
     }
 
     private static Stream<byte[]> cut(byte[] image) {
