@@ -17,6 +17,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns accusations into verdicts, for one term of a leader. A node is suspected if it leaves a challenge unanswered, for
@@ -34,6 +37,11 @@ final class CutDetector {
     private static final long[] GRACE_MS = {8_000, 2_000, 0};
 
     private static final int ENOUGH_JUDGES = GRACE_MS.length - 1;
+
+    /** A rack returns a few nodes at a time, and each revival sends a view to every node. */
+    private static final long REVIVAL_GAP_MS = 400;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CutDetector.class);
 
     private final class Case {
         final NodeRecord node;
@@ -67,6 +75,7 @@ final class CutDetector {
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
 
     private final BaselineProbes baselineProbes = new BaselineProbes();
+    private final Warnings warnings = new Warnings();
     private final Set<Integer> answered = new LinkedHashSet<>();
     private final Map<Integer, NodeRecord> members = new HashMap<>();
     private List<NodeRecord> records = List.of();
@@ -76,6 +85,7 @@ final class CutDetector {
     /** When a crowd's time is up. It never comes sooner, or the last to answer would be suspected as the first did. */
     private long crowdDueMs;
 
+    private long revivalDueMs;
     private boolean committing;
     private boolean closed;
 
@@ -85,6 +95,12 @@ final class CutDetector {
         loop = transport.loop();
 
         tick();
+    }
+
+    void hear(HealthMessage.Warning warning) {
+        if (isLive(warning.judge())) {
+            warnings.hear(warning, nowMs);
+        }
     }
 
     void hear(HealthMessage.Accusation accusation) {
@@ -121,6 +137,7 @@ final class CutDetector {
             baselineProbes.heard(nowMs - ended.sinceMs);
         }
         answered.add(answer.node());
+        warnings.clear(answer.node());
         baselineProbes.strikeOff(answer.node(), true, nowMs);
         long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
         windows.computeIfAbsent(answer.node(), _ -> new AdaptiveTimeout(LEAST_WINDOW_MS, loop))
@@ -165,8 +182,10 @@ final class CutDetector {
     }
 
     private void warnOfAccused() {
-        Set<Integer> latest = casesThatAre(open -> open.weight() == ENOUGH_JUDGES).stream()
-                .map(open -> open.node.node())
+        Set<Integer> latest = Stream.concat(
+                        casesThatAre(open -> open.weight() == ENOUGH_JUDGES).stream()
+                                .map(open -> open.node.node()),
+                        warnings.nodesMissedBy(ENOUGH_JUDGES, nowMs).filter(this::isLive))
                 .collect(Collectors.toSet());
         if (!latest.equals(accused)) {
             accused = latest;
@@ -180,6 +199,12 @@ final class CutDetector {
                 .filter(node -> members.containsKey(node) && !isLive(node))
                 .toList();
         if (!failed.isEmpty()) {
+            LOG.info(
+                    "nodes that have not answered: {}; the first was challenged {} ms ago, and most others answer within {} ms",
+                    failed.size(),
+                    Duration.ofNanos(loop.nanoTime() - failed.getFirst().sinceNs)
+                            .toMillis(),
+                    baselineProbes.usualDelayMs(nowMs));
             commit(new Entry.Suspect(
                     failed.stream().map(open -> open.node.node()).toList()));
             if (failed.stream().anyMatch(open -> open.weight() == 0)) {
@@ -187,8 +212,13 @@ final class CutDetector {
             }
             return;
         }
+        if (nowMs < revivalDueMs) {
+            answered.retainAll(returned);
+            return;
+        }
         answered.clear();
         if (!returned.isEmpty()) {
+            revivalDueMs = nowMs + REVIVAL_GAP_MS;
             commit(new Entry.Revive(returned));
         }
     }

@@ -58,6 +58,9 @@ public sealed interface Entry {
     @Tag(7)
     record Move(@Tag(1) String sha256, @Tag(2) List<Integer> holders) implements Entry {}
 
+    @Tag(22)
+    record MoveAll(@Tag(1) List<Move> moves) implements Entry {}
+
     /** Takes a disk off the record of some blobs, since it is about to drop its surplus copies of them. */
     @Tag(21)
     record Trim(@Tag(1) int disk, @Tag(2) Set<String> hashes) implements Entry {}
@@ -148,6 +151,13 @@ public sealed interface Entry {
     /** Lets runs out of the queue, or sends them back to it. */
     @Tag(40)
     record Reissue(@Tag(1) List<QueueTicket.Change> changes) implements Entry {}
+
+    /** Starts a run again on another build, if it still has so many {@link Origin#earlierBuilds}. */
+    @Tag(41)
+    record Rewire(
+            @Tag(1) long run,
+            @Tag(2) int earlierBuilds,
+            @Tag(3) Rewiring rewiring) implements Entry {}
 
     /** Deletes a run with its twin, unless {@link Deletions#objectionTo} objects. */
     @Tag(30)

@@ -1,8 +1,11 @@
 package idem.cluster.protocol;
 
+import idem.cluster.access.Change;
+import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
@@ -51,6 +54,8 @@ public sealed interface Reply {
     record Inspected(ProcessMetrics vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
 
     record Log(LogPage page) implements Reply {}
+
+    record Changes(List<Change> records, ChangeIds held) implements Reply {}
 
     record Allowance(long millis) implements Reply {}
 
@@ -103,6 +108,8 @@ public sealed interface Reply {
     record Inventory(Whereabouts node, DiskContents contents) implements Reply {}
 
     record Weighed(Load load) implements Reply {}
+
+    record Rewired(Rewiring rewiring) implements Reply {}
 
     /** The submission's key belongs to a run of another program or input. */
     record KeyTaken(String why) implements Admission {}
