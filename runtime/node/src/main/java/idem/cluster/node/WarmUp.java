@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.protocol.Leader;
 import idem.cluster.warmup.Exercise;
 import idem.engine.plan.ProgramCache;
 import idem.engine.plan.Submission;
@@ -78,10 +77,7 @@ final class WarmUp implements AutoCloseable {
     private void run(Duration length) {
         try {
             awaitCalm();
-            Leader leader = member.membership().currentLeader();
-            if (leader != null && leader.address().equals(settings.address())) {
-                checks.prepare();
-            }
+            prepareChecksIfLeading();
             var submission = Submission.inShards(
                     Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
             int results;
@@ -135,6 +131,10 @@ final class WarmUp implements AutoCloseable {
     private void awaitCalm() throws InterruptedException {
         long startNs = System.nanoTime();
         while (member.hosts().isEmpty() && (isVoter() || System.nanoTime() - startNs < USUAL_JOIN.toNanos())) {
+            // A run may come as soon as the nodes have joined. A leader with one core needs that for the joins.
+            if (settings.cores() > 1) {
+                prepareChecksIfLeading();
+            }
             Thread.sleep(POLL);
         }
         // A run that is under way is heard of just after joining.
@@ -142,6 +142,12 @@ final class WarmUp implements AutoCloseable {
         for (int before = 0; isVoter() && before < liveNodes(); ) {
             before = liveNodes();
             Thread.sleep(VOTERS_CALM);
+        }
+    }
+
+    private void prepareChecksIfLeading() {
+        if (member.seats().leading().isPresent()) {
+            checks.prepare();
         }
     }
 
