@@ -55,3 +55,20 @@ of objects that they did not check. And a request from the wiring could name any
 
 The list was tested by filtering every checkpoint of the corpus and of the libraries' tests, and the specimens of `JdkConstantsTest`. The specimens showed that its first version lacked calendars and the further charsets.
 One shared table stays open to an altered client, since honest decoders hold it: the row for unmappable double bytes. The filter is a list of known ways, and no proof that there are no others.
+
+The list can't be derived from the check's, which names interfaces and not the private classes behind them. `AllowedStateTest` reads the JDK's code for what the allowed members make or return, and requires that to pass.
+It does not follow what those hold in their fields, for which there are only the specimens above and `ExactStateTest`.
+
+## Costs
+Builds alternated on three cores of a busy machine, so small differences are noise. The client had a submitter's certificate, and the cluster three nodes with TLS. Times are medians of nine, with their ranges.
+
+| | before | after |
+| --- | --- | --- |
+| `idem submit hello`, with the logged round trip | 2.18 s (1.86 to 2.58) | 2.18 s (1.76 to 2.43) |
+| `idem runs` | 1.43 s (1.16 to 1.61) | 1.33 s (1.01 to 1.45) |
+| CPU for a byte, in frames of 2 KiB over TLS; three runs of `TransportBenchmark`, lengthened | 13.9, 14.3, 14.2 ns | 13.3, 12.8, 13.8 ns |
+| Reading one of 400,000 small objects of a first state; one run | 58 ns | 62 ns |
+
+## Under load
+Five node processes in a grid, each with its own certificate, served two submitters for about two minutes. Three times, the leader was killed, a reader was revoked at once, and every node's certificate was replaced and the old one
+revoked. At last the live leader was revoked, which took 3.5 s. All 26 runs gave the reference's bytes, each attempt to delete the other's run was refused, and all 58 changes that had been confirmed were in the log.

@@ -7,15 +7,18 @@ import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Revocations;
+import idem.cluster.transport.Secrets;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.KeyStore;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,20 +164,13 @@ class RolesTest {
                         "delete run");
     }
 
-    /** Commit b6d3a6d5 made the key, for this test alone. */
     @Test
     void theKeyOfAnEarlierBuildStillWorksAndRekeyingShutsItsHoldersOut() throws Exception {
         addresses = FreePorts.onLoopback(1);
         as("owner", 0, "cluster", "init", "--tls", addresses.getFirst());
-        for (String holder : List.of("owner", "node-0", "eve")) {
-            Path folder = Files.createDirectories(root.resolve(holder));
-            Files.copy(root.resolve("owner/cluster.properties"), folder.resolve("cluster.properties"));
-            for (String file : List.of("key.pem", "certificate.pem")) {
-                try (InputStream old = RolesTest.class.getResourceAsStream("earlier-builds/" + file)) {
-                    Files.copy(old, folder.resolve(file), StandardCopyOption.REPLACE_EXISTING);
-                }
-            }
-        }
+        writeKeyAsEarlierBuildsDid(root.resolve("owner"));
+        Folders.copy(root.resolve("owner"), root.resolve("node-0"));
+        Folders.copy(root.resolve("owner"), root.resolve("eve"));
         Node.format(settingsOf(0));
         start(0);
         as("eve", 0, "submit", "hello");
@@ -216,6 +212,31 @@ class RolesTest {
                     .contains("can't be a certificate's name");
         }
         assertThat(root.toFile().list()).containsExactlyInAnyOrder("local", "owner", "rita");
+    }
+
+    /** The options are those of commit b6d3a6d5. */
+    private void writeKeyAsEarlierBuildsDid(Path folder) throws Exception {
+        String password = Secrets.draw();
+        Shell keytool = Shell.run(
+                root,
+                Map.of("JDK", System.getProperty("java.home"), "PASSWORD", password),
+                "\"$JDK/bin/keytool\" -genkeypair -alias idem -keyalg EC -groupname secp256r1 -dname 'CN=Idem cluster'"
+                        + " -startdate -30d -validity 36500 -keystore store.p12 -storepass:env PASSWORD");
+        assertThat(keytool.exitCode()).as(keytool.output()).isZero();
+        KeyStore store = KeyStore.getInstance(root.resolve("store.p12").toFile(), password.toCharArray());
+        writePem(
+                folder.resolve("key.pem"),
+                "PRIVATE KEY",
+                store.getKey("idem", password.toCharArray()).getEncoded());
+        writePem(
+                folder.resolve("certificate.pem"),
+                "CERTIFICATE",
+                store.getCertificate("idem").getEncoded());
+    }
+
+    private static void writePem(Path file, String kind, byte[] der) throws IOException {
+        String text = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+        Files.write(file, List.of("-----BEGIN " + kind + "-----", text, "-----END " + kind + "-----"));
     }
 
     /** Also prepares one node that is no founder. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * See journal/roles.md.
  */
 public final class ImageFilter {
-    /** Each line is a package and some of its classes, which stand for the classes and lambdas inside them too. */
+    /** Each line is a package and some of its classes, which stand for the classes and lambdas inside them too. {@code AllowedStateTest} holds it to the check's list. */
     private static final Set<String> LISTED = namesIn("""
             idem.api * spi.*
             idem.verifier.runtime *
@@ -32,7 +32,7 @@ public final class ImageFilter {
             java.time * chrono.* format.* temporal.* zone.*
             java.util AbstractCollection AbstractList AbstractMap AbstractQueue AbstractSequentialList AbstractSet
             java.util ArrayDeque ArrayList Arrays Base64 BitSet Calendar Collections Comparator Comparators Date
-            java.util DoubleSummaryStatistics EnumMap EnumSet Enumeration GregorianCalendar HashMap HashSet HexFormat
+            java.util DoubleSummaryStatistics EnumMap EnumSet Enumeration Formatter GregorianCalendar HashMap HashSet HexFormat
             java.util ImmutableCollections IntSummaryStatistics JapaneseImperialCalendar JumboEnumSet KeyValueHolder
             java.util LinkedHashMap LinkedHashSet LinkedList Locale LongSummaryStatistics Map Optional OptionalDouble
             java.util OptionalInt OptionalLong PrimitiveIterator PriorityQueue Random RegularEnumSet
@@ -84,7 +84,7 @@ public final class ImageFilter {
 
     /** Is for a class whose name has passed. */
     static void checkClass(Class<?> type) {
-        if (!ALLOWED.get(type)) {
+        if (!allows(type)) {
             throw new Rejected("a " + type.getName());
         }
     }
@@ -94,7 +94,7 @@ public final class ImageFilter {
         boolean canChange = constant.getClass().isArray()
                 ? Array.getLength(constant) > 0 && !isUnmappableRow(constant)
                 : constant instanceof Cloneable;
-        if (canChange || !ALLOWED.get(constant.getClass())) {
+        if (canChange || !allows(constant.getClass())) {
             throw new Rejected("a " + constant.getClass().getTypeName() + " that all runs share");
         }
     }
@@ -114,13 +114,17 @@ public final class ImageFilter {
         }
     }
 
+    static boolean allows(Class<?> type) {
+        return ALLOWED.get(type);
+    }
+
     private static boolean isHarmless(Class<?> type) {
         return type.getClassLoader() instanceof ProgramLoader
                 || (Throwable.class.isAssignableFrom(type) && type.getModule().equals(Object.class.getModule()))
                 || isListed(type.getName());
     }
 
-    private static boolean isListed(String className) {
+    static boolean isListed(String className) {
         return LISTED.contains(className.substring(0, className.lastIndexOf('.') + 1) + "*")
                 || LISTED.contains(className.split("\\$", 2)[0])
                 || LISTED.contains(className);

@@ -8,18 +8,18 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
 /** The members of the JDK and of Idem that are known to be deterministic. See {@code allowed.txt}. */
-final class AllowList {
+public final class AllowList {
     private static final List<String> EXCEPTION = List.of("+", "*");
     private static final Map<String, List<String>> ROWS = Table.byFirstWord(AllowList.class, "allowed.txt");
 
     private final Hierarchy hierarchy;
 
-    AllowList(Hierarchy hierarchy) {
+    public AllowList(Hierarchy hierarchy) {
         this.hierarchy = hierarchy;
     }
 
     /** {@return whether a program may use the field or method that {@code owner} declares} */
-    boolean allows(String owner, String name, String descriptor) {
+    public boolean allows(String owner, String name, String descriptor) {
         List<String> row = row(owner);
         if (row == null) {
             return false;
