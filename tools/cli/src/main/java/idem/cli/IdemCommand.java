@@ -67,7 +67,7 @@ public final class IdemCommand {
     @Option(
             names = "--version",
             versionHelp = true,
-            description = "Show the build and the JDK, which all of a cluster's machines must share.")
+            description = "Show the build and the JDK. A run uses only the nodes that have its client's.")
     boolean version;
 
     private IdemCommand() {}
