@@ -180,6 +180,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 - [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.
+- [figures-that-left-the-manual](figures-that-left-the-manual.md): the peers' first timings, and early runs on rented machines.
 - [a-first-reading](a-first-reading.md): what tripped a reader who followed a request and a recovery from the overview alone.
 - [renames](renames.md): the classes that took the field's words, with their old names.
 
