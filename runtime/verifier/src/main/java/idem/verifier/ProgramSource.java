@@ -120,7 +120,7 @@ public final class ProgramSource {
         return passedCode;
     }
 
-    /** Has a check give {@code listener} each file as the wiring hands it to an object, though the rest may yet be refused. It must not block. */
+    /** Has a check give {@code listener} each file as soon as it is likely that a cluster must keep it, though the rest may yet be refused. It must not block. */
     public void whenFileIsKept(Consumer<RunInput> listener) {
         keptFileListener = listener;
     }

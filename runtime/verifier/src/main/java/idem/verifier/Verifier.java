@@ -45,7 +45,11 @@ public final class Verifier {
 
     private Verifier(ProgramSource source, Input input, Confinement confinement) {
         this.source = source;
-        this.input = new RecordedInput(input);
+        this.input = new RecordedInput(input, files -> {
+            if (codeRefusals.isEmpty()) {
+                source.keptFileListener().accept(files);
+            }
+        });
         this.confinement = confinement;
     }
 

@@ -93,6 +93,24 @@ class UpgradeTest {
     }
 
     @Test
+    void aRunThatOutgrowsTheLastNodeOfItsBuildMovesOnInsteadOfFailing() {
+        play(scene -> {
+            Server last = scene.spares().getFirst();
+            restartOn(1, scene.world.others(List.of(last)), scene);
+            int saved = run(scene).state().results().size();
+            scene.await(
+                    "a result from the last node",
+                    120,
+                    () -> run(scene).state().results().size() > saved + 2);
+
+            Objects.requireNonNull(last.node).runOutOfMemory(1);
+            scene.finish();
+
+            assertThat(run(scene).origin().build()).isEqualTo("build-1");
+        });
+    }
+
+    @Test
     void otherBytesFailTheRunAndReplaceNothing() {
         failsOn(Periods.on(4, 1500, 2), "published period-0 with other bytes than were saved");
     }

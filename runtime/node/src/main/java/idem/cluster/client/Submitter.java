@@ -122,7 +122,7 @@ final class Submitter {
                     cores.length,
                     IntStream.of(cores).sum(),
                     uploads::start,
-                    () -> WiringUpload.handedOver(awaitInput(uploads)));
+                    () -> wiring.handedOver(awaitInput(uploads)));
             submission = isAudited ? submission.audited() : submission;
             uploads.start(submission.plan());
             uploads.start(submission.originals());
@@ -142,7 +142,7 @@ final class Submitter {
             RunState planned = RunState.submitted(stored.get(3), stored.subList(4, stored.size()), submission.shards())
                     .along(submission.line());
             RunState state =
-                    WiringUpload.naming(planned, stored.get(2), uploads.input().chunksByFile());
+                    wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
             switch (record(new Request.Submit(identity.toString(), origin, state))) {
                 case Reply.Submitted submitted -> {
                     return submitted.run();

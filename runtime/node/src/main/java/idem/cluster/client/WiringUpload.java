@@ -12,16 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Sends the files that only a wiring has read along with a run's input, as one more file, and makes its {@link WiringFiles}. */
+/** Sends the files that only a wiring has read along with a run's input, and makes its {@link WiringFiles}. It is itself the small ones, joined. */
 final class WiringUpload implements FileContent {
     /** No file of an input has this name. */
     private static final String NAME = "";
 
     private final List<String> names;
+    private final Set<String> handedOver;
+    private final SortedMap<String, FileContent> apart = new TreeMap<>();
     private final SortedMap<String, WiringFiles.Range> ranges = new TreeMap<>();
     private final NavigableMap<Long, FileContent> byStart = new TreeMap<>();
     private long size;
@@ -29,39 +32,47 @@ final class WiringUpload implements FileContent {
     WiringUpload(CheckedProgram program) {
         RecordedInput input = program.wiringInput();
         names = input.files();
+        handedOver = program.input().files().keySet();
         SortedMap<String, FileContent> files = new TreeMap<>();
         input.opened().stream()
                 .filter(name -> Gzip.isItsName(name) || !program.input().files().containsKey(name))
                 .forEach(name -> files.put(name, input.open(name)));
-        if (files.values().stream().mapToLong(FileContent::size).sum() <= WiringFiles.MOST_JOINED_BYTES) {
-            files.forEach(this::append);
+        if (files.values().stream().mapToLong(FileContent::size).sum() <= RecordedInput.MOST_KEPT_BYTES) {
+            files.forEach((name, file) -> {
+                if (input.isKeptApart(name)) {
+                    apart.put(name, file);
+                } else {
+                    append(name, file);
+                }
+            });
         }
     }
 
-    /** Leaves this file out of all that have been stored. */
-    static SortedMap<String, List<BlobRef>> handedOver(SortedMap<String, List<BlobRef>> stored) {
-        SortedMap<String, List<BlobRef>> others = new TreeMap<>(stored);
-        others.remove(NAME);
-        return others;
-    }
-
-    /** Has a run's state name the {@code stored} files, and their {@link #list}. */
-    static RunState naming(RunState state, BlobRef list, SortedMap<String, List<BlobRef>> stored) {
-        return state.withInput(handedOver(stored).values().stream()
-                        .flatMap(List::stream)
-                        .distinct()
-                        .toList())
-                .withWiringInput(Stream.concat(Stream.of(list), stored.getOrDefault(NAME, List.of()).stream())
-                        .toList());
-    }
-
+    /** Returns the files to store beside those that were handed to objects. */
     RunInput asInput() {
-        return ranges.isEmpty() ? RunInput.EMPTY : new RunInput(new TreeMap<>(Map.of(NAME, this)));
+        SortedMap<String, FileContent> files = new TreeMap<>(apart);
+        if (!ranges.isEmpty()) {
+            files.put(NAME, this);
+        }
+        return new RunInput(files);
+    }
+
+    /** Picks the files that were handed to objects from all that have been stored. */
+    SortedMap<String, List<BlobRef>> handedOver(SortedMap<String, List<BlobRef>> stored) {
+        return only(handedOver, stored);
     }
 
     byte[] list(SortedMap<String, List<BlobRef>> stored) {
-        return WiringFiles.CODEC.encode(
-                new WiringFiles(names, handedOver(stored), ranges, stored.getOrDefault(NAME, List.of())));
+        return WiringFiles.CODEC.encode(new WiringFiles(
+                names, handedOver(stored), ranges, stored.getOrDefault(NAME, List.of()), only(apart.keySet(), stored)));
+    }
+
+    /** Has a run's state name the {@code stored} files, and their {@link #list}. */
+    RunState nameIn(RunState state, BlobRef list, SortedMap<String, List<BlobRef>> stored) {
+        return state.withInput(chunksOf(handedOver, stored).toList())
+                .withWiringInput(Stream.concat(
+                                Stream.of(list), chunksOf(asInput().files().keySet(), stored))
+                        .toList());
     }
 
     @Override
@@ -85,5 +96,15 @@ final class WiringUpload implements FileContent {
         ranges.put(name, new WiringFiles.Range(size, file.size()));
         byStart.put(size, file);
         size += file.size();
+    }
+
+    private static Stream<BlobRef> chunksOf(Set<String> files, SortedMap<String, List<BlobRef>> stored) {
+        return only(files, stored).values().stream().flatMap(List::stream).distinct();
+    }
+
+    private static SortedMap<String, List<BlobRef>> only(Set<String> files, SortedMap<String, List<BlobRef>> stored) {
+        SortedMap<String, List<BlobRef>> chosen = new TreeMap<>(stored);
+        chosen.keySet().retainAll(files);
+        return chosen;
     }
 }

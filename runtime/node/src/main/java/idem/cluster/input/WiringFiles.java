@@ -6,6 +6,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.RecordedInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.stored.Tag;
 import java.util.List;
@@ -19,17 +20,16 @@ import java.util.function.Function;
  * @param handedOver as {@link idem.engine.plan.Plan#input}, where a gzip file is unpacked
  * @param ranges where each other file, and each gzip file as it was stored, lies in {@code joined}
  * @param joined the chunks of those files, one after another, since they may be many and small
+ * @param apart the chunks of the large files that only the wiring read, which are not joined
  */
 public record WiringFiles(
         @Tag(1) List<String> names,
         @Tag(2) SortedMap<String, List<BlobRef>> handedOver,
         @Tag(3) SortedMap<String, Range> ranges,
-        @Tag(4) List<BlobRef> joined) {
+        @Tag(4) List<BlobRef> joined,
+        @Tag(5) SortedMap<String, List<BlobRef>> apart) {
 
     public static final RecordCodec<WiringFiles> CODEC = RecordCodec.of(WiringFiles.class);
-
-    /** Every submission sends these bytes, and few need them. If there are more, none is kept. */
-    public static final long MOST_JOINED_BYTES = 256 << 20;
 
     public record Range(@Tag(1) long start, @Tag(2) long size) {}
 
@@ -54,7 +54,7 @@ public record WiringFiles(
         if (range != null) {
             return new Slice(fileOf(joined, fetched), range.start(), range.size());
         }
-        List<BlobRef> chunks = handedOver.get(file);
+        List<BlobRef> chunks = handedOver.getOrDefault(file, apart.get(file));
         if (chunks != null && !Gzip.isItsName(file)) {
             return fileOf(chunks, fetched);
         }
@@ -62,7 +62,7 @@ public record WiringFiles(
             throw new UnreadableInputError(
                     file,
                     "is not in the cluster, which keeps the files that only a wiring has read up to "
-                            + (MOST_JOINED_BYTES >> 20) + " MiB in all");
+                            + (RecordedInput.MOST_KEPT_BYTES >> 20) + " MiB in all");
         }
         throw new InvalidInputException(file, "no such file in the input");
     }

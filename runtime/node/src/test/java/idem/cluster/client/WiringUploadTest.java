@@ -18,6 +18,7 @@ import idem.verifier.FolderInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.FileContent;
+import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +45,7 @@ class WiringUploadTest {
     Path root;
 
     private final Map<BlobRef, byte[]> blobs = new HashMap<>();
+    private final Map<String, FileContent> sentAhead = new ConcurrentHashMap<>();
 
     public interface Task {
         void start();
@@ -87,12 +90,16 @@ class WiringUploadTest {
         assertThat(Submission.inShards(second, 1).packs())
                 .containsExactlyElementsOf(Submission.inShards(first, 1).packs());
         assertThat(new WiringUpload(first).size())
-                .isBetween(ChunkedBlob.CHUNK_BYTES + 1000L, ChunkedBlob.CHUNK_BYTES + 1100L);
+                .as("the bytes that are joined")
+                .isLessThan(100);
+        assertThat(sentAhead.get("large.bin"))
+                .isNotNull()
+                .isSameAs(new WiringUpload(first).asInput().files().get("large.bin"));
     }
 
     @Test
     void unlessThatIsTooMuchToKeep() throws IOException {
-        CheckedProgram first = check(WiringFiles.MOST_JOINED_BYTES);
+        CheckedProgram first = check(RecordedInput.MOST_KEPT_BYTES);
 
         assertThat(new WiringUpload(first).asInput().files()).isEmpty();
         assertThatThrownBy(() -> wireAgain(first))
@@ -135,6 +142,8 @@ class WiringUploadTest {
             large.seek(largeBytes - Long.BYTES);
             large.writeLong(largeBytes);
         }
-        return Verifier.check(ProgramSource.ofClass(Reading.class), new FolderInput(input));
+        ProgramSource source = ProgramSource.ofClass(Reading.class);
+        source.whenFileIsKept(kept -> sentAhead.putAll(kept.files()));
+        return Verifier.check(source, new FolderInput(input));
     }
 }

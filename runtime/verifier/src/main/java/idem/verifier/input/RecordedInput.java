@@ -1,16 +1,31 @@
 package idem.verifier.input;
 
 import idem.api.Input;
+import idem.api.spi.Gzip;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** An input that remembers which of its files were opened, since it takes just those to run a wiring again. It is thread-safe. */
 public final class RecordedInput implements RandomAccessInput {
-    private final Input input;
-    private final Set<String> opened = new ConcurrentSkipListSet<>();
+    /** A cluster keeps the files that only a wiring has read up to so many bytes in all. Every submission sends them, and few need them. */
+    public static final long MOST_KEPT_BYTES = 256 << 20;
 
-    public RecordedInput(Input input) {
+    private static final long LEAST_BYTES_KEPT_APART = 1 << 20;
+
+    private final Input input;
+    private final Consumer<RunInput> onKeptApart;
+    private final Map<String, FileContent> keptApart = new HashMap<>();
+    private final Set<String> opened = new TreeSet<>();
+    private long bytesApart;
+
+    /** @param onKeptApart is told of each such file when it is first opened, so that it can be stored while the wiring reads it */
+    public RecordedInput(Input input, Consumer<RunInput> onKeptApart) {
+        this.onKeptApart = onKeptApart;
         this.input = input;
     }
 
@@ -20,21 +35,37 @@ public final class RecordedInput implements RandomAccessInput {
     }
 
     @Override
-    public FileContent open(String file) {
+    public synchronized FileContent open(String file) {
+        FileContent known = keptApart.get(file);
+        if (known != null) {
+            return known;
+        }
         FileContent content = RandomAccessInput.open(input, file);
         opened.add(file);
+        if (!Gzip.isItsName(file)
+                && content.size() >= LEAST_BYTES_KEPT_APART
+                && bytesApart + content.size() <= MOST_KEPT_BYTES) {
+            keptApart.put(file, content);
+            bytesApart += content.size();
+            onKeptApart.accept(new RunInput(new TreeMap<>(Map.of(file, content))));
+        }
         return content;
     }
 
     @Override
-    public byte[] bytes(String file) {
+    public synchronized byte[] bytes(String file) {
         byte[] bytes = input.bytes(file);
         opened.add(file);
         return bytes;
     }
 
+    /** Says whether a file is large enough to be stored by itself, rather than joined with others. */
+    public synchronized boolean isKeptApart(String file) {
+        return keptApart.containsKey(file);
+    }
+
     /** Lists the files that have been opened, sorted. */
-    public List<String> opened() {
+    public synchronized List<String> opened() {
         return List.copyOf(opened);
     }
 }
