@@ -1,7 +1,5 @@
 # A confirmed run waits for a twin that never comes
 
-**This bug is open** for a client that dies. No answer is wrong, and `idem status` says what to do.
-
 **Found by** the black-box checker's `confirmed_runs`, with seed 1, at `c3db1325`.
 
 **How it showed.** All nodes were killed for a few seconds, just after a run had been accepted. The process that was to submit its twin found every connection refused, and gave up at once, as a new command does.
@@ -9,7 +7,10 @@
 
 **Cause.** A run and its twin are two submissions, with a JVM's start, a check and a wiring between them.
 
-**What is fixed.** The first process waits for the cluster, for up to a minute, and tries the twin three times. Ctrl-C meanwhile no longer says that the run goes on. `LostTwinTest` failed without the retry.
+**First fix.** The first process waits for the cluster, for up to a minute, and tries the twin three times. Ctrl-C meanwhile no longer says that the run goes on. `LostTwinTest` failed without the retry.
 
-**What is left.** If the client dies in that gap, nobody submits the twin. A fix would wire and store both, and then have one entry of the ledger accept the pair.
-The leader can't make a twin from the run's own initial state, since a wrong bit in the wiring would then be in both.
+**Second fix.** If the client died in that gap, nobody submitted the twin. Wiring both first, for one entry to accept the pair, would hold every confirmed run back by the slower wiring, and would not help `--twin-elsewhere`.
+The leader can't make a twin from the run's own initial state, since a wrong bit in the wiring would then be in both. But since [rolling upgrades](../rolling-upgrades.md) a node can wire a run anew, so `MissingTwins` has one of the twins' nodes do that after 30 s.
+A run whose wiring read more than the cluster keeps still needs a client.
+
+The test used to ask, at once after the kill, for either a twin or no running run. It now waits for the run to finish with the right result, and with a twin.

@@ -39,16 +39,18 @@ class LostTwinTest {
     }
 
     @Test
-    @OpenBug(name = "run-waits-for-a-twin-that-never-comes", symptom = "it waits for a twin")
+    @Timeout(240)
     void aKilledClientLeavesNoRunThatCannotEnd() throws IOException, InterruptedException {
         Process client = submit();
         ProcessHandle twin = awaitTwinsProcess(client);
         client.destroyForcibly();
         twin.destroyForcibly();
 
-        assertThat(ask("runs").out())
-                .as("it waits for a twin")
-                .matches(runs -> runs.contains("twin of hello") || !runs.contains("running"));
+        Invocation end = ask("wait", 1, "--out", folder.resolve("out"));
+
+assertThat(end.exitCode()).as(end.err()).isZero();
+assertThat(folder.resolve("out/hello.txt")).hasContent("Hello, world!");
+assertThat(ask("runs").out()).contains("twin of hello").doesNotContain("running");
     }
 
     private Process submit() throws IOException {

@@ -1,14 +1,17 @@
 package idem.cluster.leader;
 
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
+import idem.engine.run.RunState;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Has nodes of other builds do what the leader's own can't. Only the control thread may call it. */
+/** Has nodes check and wire programs, each for its own build. Only the control thread may call it. */
 record BuildCalls(Term term, Calls calls) {
 
     /**
@@ -19,6 +22,32 @@ record BuildCalls(Term term, Calls calls) {
         var answer = new CompletableFuture<Reply>();
         poll(node, request, answer);
         return answer;
+    }
+
+    /** Has a {@code node} wire a run anew, and cut it for some {@code nodes}, as {@link #ask} does. */
+    CompletableFuture<Reply> rewire(RunRecord run, NodeRecord node, List<NodeRecord> nodes) {
+        RunState state = run.state();
+        if (state.wiringInput().isEmpty()) {
+            return CompletableFuture.completedFuture(new Reply.Refused("its build kept too little to wire it anew"));
+        }
+        return ask(
+                node,
+                new Request.Rewire(
+                        node.who().build(),
+                        term.ledger().locate(state.packs().getLast()),
+                        term.ledger().locate(state.wiringInput().getFirst()),
+                        run.origin().checks().audit(),
+                        nodes.size(),
+                        nodes.stream().mapToInt(each -> each.who().cores()).sum()));
+    }
+
+    /** Picks one of those with the most cores, which probably have the most memory too. */
+    NodeRecord chooseLargest(List<NodeRecord> nodes) {
+        int mostCores =
+                nodes.stream().mapToInt(node -> node.who().cores()).max().orElseThrow();
+        List<NodeRecord> largest =
+                nodes.stream().filter(node -> node.who().cores() == mostCores).toList();
+        return largest.get(term.loop().random().nextInt(largest.size()));
     }
 
     private void poll(NodeRecord node, Request.ForBuild request, CompletableFuture<Reply> answer) {

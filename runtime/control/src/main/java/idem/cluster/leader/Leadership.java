@@ -52,6 +52,7 @@ public final class Leadership implements BlobCatalogue {
     private final Coordinators coordinators;
     private final RunQueue queue;
     private final RunRewirer rewirer;
+    private final MissingTwins missingTwins;
     private final RunHandler runs;
     private final DeletionHandler deletions;
     private final DrainAudit audit;
@@ -103,6 +104,7 @@ public final class Leadership implements BlobCatalogue {
         var indexes = new VoterIndexes(seats, calls);
         var buildCalls = new BuildCalls(term, calls);
         this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
+        this.missingTwins = new MissingTwins(term, buildCalls, replicationCheck);
         var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
                 term, clock, seats, indexes, queue, coordinators, rewirer, replicationCheck, confirmations, planCheck);
@@ -136,6 +138,7 @@ public final class Leadership implements BlobCatalogue {
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
             rewirer.tick(ledger, clock.millis());
+            missingTwins.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis());
         }
         runs.tick(ledger);

@@ -7,10 +7,8 @@ import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
 import idem.cluster.twin.Sides;
 import idem.engine.run.RunCommand;
-import idem.engine.run.RunState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,28 +140,11 @@ final class RunRewirer {
         }
     }
 
-    /** The run is cut for all the {@code nodes}, since the rest will probably come to that build too. */
     private Attempt begin(RunRecord run, String build, List<NodeRecord> nodes) {
-        List<NodeRecord> able =
-                nodes.stream().filter(node -> node.who().build().equals(build)).toList();
-        int mostCores = able.stream().mapToInt(node -> node.who().cores()).max().orElseThrow();
-        List<NodeRecord> largest =
-                able.stream().filter(node -> node.who().cores() == mostCores).toList();
-        NodeRecord node = largest.get(term.loop().random().nextInt(largest.size()));
-        RunState state = run.state();
-        CompletableFuture<Reply> reply = state.wiringInput().isEmpty()
-                ? CompletableFuture.completedFuture(new Reply.Refused("its build kept too little to wire it anew"))
-                : calls.ask(
-                        node,
-                        new Request.Rewire(
-                                build,
-                                term.ledger().locate(state.packs().getLast()),
-                                term.ledger().locate(state.wiringInput().getFirst()),
-                                run.origin().checks().audit(),
-                                nodes.size(),
-                                nodes.stream()
-                                        .mapToInt(each -> each.who().cores())
-                                        .sum()));
+        NodeRecord node = calls.chooseLargest(
+                nodes.stream().filter(each -> each.who().build().equals(build)).toList());
+        // It is cut for all the nodes, since the rest will probably come to that build too.
+        CompletableFuture<Reply> reply = calls.rewire(run, node, nodes);
         return new Attempt(
                 build,
                 node,

@@ -123,6 +123,12 @@ public record Origin(
                 earlierBuilds);
     }
 
+    /** Returns the origin of a twin that a node has wired for the run which has this one, and this identity. */
+    public Origin ofTwin(String identity, Rewiring twin) {
+        RunOptions options = RunOptions.NONE.with(checks().ofTwin(identity));
+        return new Origin(name, jar, twin.codeSha256(), inputs, twin.jdk(), twin.build(), submittedAtMillis, options);
+    }
+
     Origin after(Rewiring next, int savedResults) {
         List<EarlierBuild> earlier = Stream.concat(earlierBuilds.stream(), Stream.of(asEarlierBuild(savedResults)))
                 .toList();

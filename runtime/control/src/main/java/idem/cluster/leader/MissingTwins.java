@@ -1,0 +1,104 @@
+package idem.cluster.leader;
+
+import java.util.UUID;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Rewiring;
+import idem.cluster.ledger.Roster;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Twins;
+import idem.cluster.protocol.Reply;
+import idem.cluster.twin.Sides;
+import idem.engine.run.RunState;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a run its twin if no client does, as when the submitter has died. One of the twins' nodes wires that, so the two runs still
+ * share no wiring. Only the control thread may call it.
+ */
+final class MissingTwins {
+    /** A client that is only slower than this finds the twin there, and is content. */
+    private static final long PATIENCE_MS = 30_000;
+
+    private static final long LOOK_EVERY_MS = 1000;
+    private static final Logger LOG = LoggerFactory.getLogger(MissingTwins.class);
+
+    private final Term term;
+    private final BuildCalls calls;
+    private final ReplicationCheck replicationCheck;
+    private final Map<Long, Long> waitingSinceMs = new HashMap<>();
+    private final Map<Long, CompletableFuture<?>> attempts = new HashMap<>();
+    private long dueMs;
+
+    MissingTwins(Term term, BuildCalls calls, ReplicationCheck replicationCheck) {
+        this.term = term;
+        this.calls = calls;
+        this.replicationCheck = replicationCheck;
+    }
+
+    void tick(Ledger ledger, long nowMs) {
+        if (nowMs < dueMs) {
+            return;
+        }
+        dueMs = nowMs + LOOK_EVERY_MS;
+        List<RunRecord> waiting =
+                ledger.running().stream().filter(run -> lacksTwin(run, ledger)).toList();
+        waitingSinceMs.keySet().retainAll(waiting.stream().map(RunRecord::id).toList());
+        attempts.keySet().retainAll(waitingSinceMs.keySet());
+        attempts.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        for (RunRecord run : waiting) {
+            if (nowMs - waitingSinceMs.computeIfAbsent(run.id(), _ -> nowMs) >= PATIENCE_MS) {
+                attempts.computeIfAbsent(run.id(), _ -> wireTwinOf(run, ledger.roster()));
+            }
+        }
+    }
+
+    private static boolean lacksTwin(RunRecord run, Ledger ledger) {
+        return run.isAdmitted()
+                && run.origin().checks().confirm()
+                && Twins.partnerOf(run, ledger.runs()).isEmpty();
+    }
+
+    private CompletableFuture<Ledger> wireTwinOf(RunRecord run, Roster roster) {
+        var sides = new Sides(roster.disks());
+        List<NodeRecord> nodes = roster.disks().stream()
+                .filter(node -> node.stays() && sides.runsTwins(node))
+                .toList();
+        if (nodes.isEmpty()) {
+            return CompletableFuture.failedFuture(new IOException("no node for twins is live"));
+        }
+        return calls.rewire(run, calls.chooseLargest(nodes), nodes).thenCompose(reply -> {
+            if (reply instanceof Reply.Rewired(Rewiring rewiring)) {
+                return replicationCheck.name(rewiring.blobs(), () -> submitIfLacking(run.id(), rewiring));
+            }
+            LOG.warn("only a client can wire the twin of run {}: {}", run.id(), ((Reply.Refused) reply).why());
+            return CompletableFuture.completedFuture(term.ledger());
+        });
+    }
+
+    private CompletableFuture<Ledger> submitIfLacking(long id, Rewiring rewiring) {
+        RunRecord run = term.ledger()
+                .run(id)
+                .filter(now -> lacksTwin(now, term.ledger()))
+                .orElse(null);
+        if (run == null) {
+            return CompletableFuture.completedFuture(term.ledger());
+        }
+        LOG.info("no client has submitted the twin of run {}, so the cluster does", id);
+        RunState state = RunState.submitted(rewiring.plan(), rewiring.packs(), rewiring.shards())
+                .along(rewiring.line())
+                .withInput(run.state().input())
+                .withWiringInput(run.state().wiringInput());
+        var identity =
+                new UUID(term.loop().random().nextLong(), term.loop().random().nextLong());
+        return term.commitLarge(new Entry.Submit(
+                identity.toString(), run.origin().ofTwin(run.identity(), rewiring), state, term.draw()));
+    }
+}
