@@ -7,6 +7,7 @@ import idem.engine.run.Phase;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,12 +34,21 @@ final class ArchiveCommand extends ClientCommand {
                 if (archiver.add(client, run, stderr())) {
                     added.add(run.id());
                 }
-            } catch (CommandException e) {
-                // A run with a lost result must not keep all later ones out.
-                Errors.say(stderr(), "run " + run.id() + " is not archived: " + e.getMessage());
+            } catch (CommandException | IOException e) {
+                // A lost result or a damaged entry must not keep all later runs out. A store that is down would fail
+                // each of them, slowly.
+                archiver.archive().requireReachable();
+                Errors.say(stderr(), "run " + run.id() + " is not archived: " + Errors.describe(e));
                 failed.add(run.id());
             }
         }
+        archiver.report(
+                client,
+                runs.stream()
+                        .filter(run -> !failed.contains(run.id()))
+                        .map(RunStatus::identity)
+                        .collect(Collectors.toSet()),
+                stderr());
         json.print(
                 "runs added to " + archiver.archive().store() + ": " + added.size() + "; there already: "
                         + (runs.size() - added.size() - failed.size()),

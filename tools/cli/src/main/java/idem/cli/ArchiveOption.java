@@ -17,11 +17,11 @@ final class ArchiveOption {
     private @Nullable String place;
 
     Optional<Archiver> named() {
-        return Optional.ofNullable(place).map(given -> new Archiver(open(given)));
+        return Optional.ofNullable(place).map(given -> new Archiver(open(given), false));
     }
 
     Optional<Archiver> orThatOf(ClusterOption cluster) throws IOException {
-        return place != null ? named() : cluster.archive().map(Archive::new).map(Archiver::new);
+        return place != null ? named() : cluster.archive().map(store -> new Archiver(new Archive(store), true));
     }
 
     static Archive open(String place) {

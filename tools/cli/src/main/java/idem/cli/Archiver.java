@@ -5,6 +5,7 @@ import idem.cli.archive.ArchivedRun;
 import idem.cli.manifest.Manifest;
 import idem.cli.report.ProgressLine;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.ClusterException;
 import idem.cluster.client.ResultsInput;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
@@ -19,9 +20,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** Copies runs from a cluster to an archive. */
-record Archiver(Archive archive) {
+/**
+ * Copies runs from a cluster to an archive.
+ *
+ * @param isOfCluster whether the cluster's folder named it
+ */
+record Archiver(Archive archive, boolean isOfCluster) {
     /** Only the submitter has all of an input, so this comes before the submission. */
     void addInput(ProgramOptions program) throws IOException {
         try (var _ = new ProgressLine(program.stderr(), () -> "archiving the input in " + archive.store())) {
@@ -83,10 +89,23 @@ record Archiver(Archive archive) {
         try {
             if (!stopped.origin().checks().isTwin()) {
                 add(client, stopped, err);
+                report(client, Set.of(stopped.identity()), err);
             }
         } catch (IOException e) {
             throw CommandException.runFailed(
                     "run " + stopped.id() + " is over, but still needs `idem archive`: " + Errors.describe(e), e);
+        }
+    }
+
+    /** Lets a retention rule that awaits this archive delete some runs. If that is refused, they only stay longer. */
+    void report(ClusterClient client, Set<String> archived, PrintWriter err) {
+        try {
+            if (isOfCluster && client.status().retentionAwaitsArchive()) {
+                client.noteArchived(archived);
+            }
+        } catch (ClusterException e) {
+            Errors.warn(
+                    err, "the retention rule was not told what is archived, and keeps it for now: " + e.getMessage());
         }
     }
 

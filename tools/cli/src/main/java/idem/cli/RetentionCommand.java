@@ -2,6 +2,8 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.ClusterStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -30,17 +32,21 @@ final class RetentionCommand extends ClientCommand {
     private @Nullable String time;
 
     @Override
-    int call(ClusterClient client) {
+    int call(ClusterClient client) throws IOException {
         if (time != null) {
-            client.retain(parse(time));
+            client.retain(parse(time), cluster.archive().isPresent());
         }
-        long keepMs = client.status().keepMs();
+        ClusterStatus status = client.status();
+        long keepMs = status.keepMs();
         json.print(
                 keepMs == 0
                         ? "runs are kept until they are deleted"
                         : "a run is deleted once it has been over for " + describe(keepMs)
-                                + " under this rule, unless it is held",
-                new Json().put("keep_seconds", keepMs == 0 ? null : TimeUnit.MILLISECONDS.toSeconds(keepMs)));
+                                + " under this rule, unless it is held"
+                                + (status.retentionAwaitsArchive() ? " or not yet archived" : ""),
+                new Json()
+                        .put("keep_seconds", keepMs == 0 ? null : TimeUnit.MILLISECONDS.toSeconds(keepMs))
+                        .put("awaits_archive", status.retentionAwaitsArchive()));
         return ExitCode.DONE;
     }
 

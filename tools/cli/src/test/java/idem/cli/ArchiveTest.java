@@ -100,6 +100,24 @@ class ArchiveTest {
     }
 
     @Test
+    void oneDamagedEntryKeepsNoOtherRunOutAndRetentionSparesWhatIsNotArchived() throws Exception {
+        found(1, archive());
+        Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+        idem(0, "submit", "hello", "--name=damaged", "--archive", elsewhere);
+        idem(0, "submit", "hello", "--name=late", "--archive", elsewhere);
+        String damaged =
+                ArchiveOption.open(elsewhere.toString()).runs().getFirst().identity();
+        assertThat(idem(0, "retention", "2s")).contains("not yet archived");
+        idem(0, "submit", "hello", "--name=followed");
+
+        assertThat(runsOnceRidOf("followed")).contains("damaged", "late");
+
+        Files.writeString(archive().resolve("index/" + damaged + ".json"), "{");
+        assertThat(idem(1, "archive")).contains("run 1 is not archived", "added to " + archive() + ": 1");
+        assertThat(runsOnceRidOf("late")).contains("damaged");
+    }
+
+    @Test
     void machinesThatWentBackWholeAreRefusedUntilTheyAreRecovered() throws IOException {
         found(3, archive());
         idem(0, "submit", "hello");
@@ -135,6 +153,13 @@ class ArchiveTest {
         Folders.delete(archive());
 
         assertThat(idem(1, "runs")).contains("can't be checked against its archive", "mount it");
+    }
+
+    private String runsOnceRidOf(String name) throws InterruptedException {
+        while (idem(0, "runs").contains(name)) {
+            Thread.sleep(200);
+        }
+        return idem(0, "runs");
     }
 
     private void found(int nodes, Object archive) throws IOException {

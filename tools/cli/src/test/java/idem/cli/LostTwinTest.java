@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Faults that strike when a run has been accepted, and its twin has not. */
@@ -48,9 +48,9 @@ class LostTwinTest {
 
         Invocation end = ask("wait", 1, "--out", folder.resolve("out"));
 
-assertThat(end.exitCode()).as(end.err()).isZero();
-assertThat(folder.resolve("out/hello.txt")).hasContent("Hello, world!");
-assertThat(ask("runs").out()).contains("twin of hello").doesNotContain("running");
+        assertThat(end.exitCode()).as(end.err()).isZero();
+        assertThat(folder.resolve("out/hello.txt")).hasContent("Hello, world!");
+        assertThat(ask("runs").out()).contains("twin of hello").doesNotContain("running");
     }
 
     private Process submit() throws IOException {

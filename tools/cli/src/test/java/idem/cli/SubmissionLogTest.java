@@ -115,6 +115,7 @@ class SubmissionLogTest {
                 List.of(),
                 NumberRanges.EMPTY,
                 0,
+                false,
                 LeaderHistory.EMPTY,
                 0);
     }

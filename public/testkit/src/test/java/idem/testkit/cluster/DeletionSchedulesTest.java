@@ -54,7 +54,7 @@ class DeletionSchedulesTest {
                 () -> world.history.ledger().lastRun() == 2
                         && world.history.ledger().running().isEmpty());
         var _ = client.ask(new Request.Hold("held", "audit", 1), Reply.Done.class)
-                .thenCompose(_ -> client.ask(new Request.Retain(100_000), Reply.Done.class));
+                .thenCompose(_ -> client.ask(new Request.Retain(100_000, false), Reply.Done.class));
 
         assertThat(scene.await("the deletion", 200, () -> world.history.run().isEmpty()))
                 .isBetween(100.0, 110.0);

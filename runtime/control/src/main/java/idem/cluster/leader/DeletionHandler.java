@@ -3,12 +3,14 @@ package idem.cluster.leader;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RetentionRule;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,16 @@ final class DeletionHandler {
                 .thenApply(ledger -> ledger.runWithIdentity(hold.identity())
                         .map(run -> replyTo(hold, run))
                         .orElseGet(() -> noSuchRun(hold.identity())));
+    }
+
+    CompletableFuture<Reply> noteArchived(Set<String> identities) {
+        return term.read()
+                .thenApply(ledger -> ledger.runs().stream()
+                        .filter(run -> !run.isRunning() && identities.contains(run.identity()))
+                        .map(RunRecord::id)
+                        .toList())
+                .thenCompose(runs -> term.commitLarge(new Entry.Archived(NumberRanges.of(runs))))
+                .thenApply(_ -> new Reply.Done());
     }
 
     void tick(Ledger ledger, long nowMs) {

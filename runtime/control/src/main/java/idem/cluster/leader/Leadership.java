@@ -167,7 +167,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Cancel cancel -> runs.cancel(cancel.run());
             case Request.Delete delete -> deletions.delete(delete.identity());
             case Request.Hold hold -> deletions.hold(hold);
-            case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs()));
+            case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs(), retain.awaitsArchive()));
+            case Request.Archived archived -> deletions.noteArchived(archived.identities());
             case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());
@@ -337,6 +338,7 @@ public final class Leadership implements BlobCatalogue {
                         .toList(),
                 ledger.deletions().tombstones().numbers(),
                 ledger.deletions().rule().keepMs(),
+                ledger.deletions().rule().awaitsArchive(),
                 ledger.roster().lineage(),
                 ledger.version()));
     }

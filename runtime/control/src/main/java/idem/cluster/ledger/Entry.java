@@ -171,9 +171,13 @@ public sealed interface Entry {
             @Tag(2) String reason,
             @Tag(3) long atMs) implements Entry {}
 
-    /** Sets {@link RetentionRule#keepMs}. */
+    /** Sets the {@link RetentionRule}. */
     @Tag(33)
-    record Retain(@Tag(1) long keepMs) implements Entry {}
+    record Retain(@Tag(1) long keepMs, @Tag(2) boolean awaitsArchive) implements Entry {}
+
+    /** Adds to {@link RetentionRule#archived}. */
+    @Tag(35)
+    record Archived(@Tag(1) NumberRanges runs) implements Entry {}
 
     /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up. */
     @Tag(34)

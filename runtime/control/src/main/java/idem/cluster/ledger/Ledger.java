@@ -98,7 +98,8 @@ public record Ledger(
                 runWithIdentity(hold.identity())
                         .map(run -> with(run.after(hold)))
                         .orElseGet(() -> with(roster));
-            case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs()));
+            case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs(), retain.awaitsArchive()));
+            case Entry.Archived archived -> under(deletions.rule().withArchived(archived.runs()));
             case Entry.Age age -> age(age);
         };
     }

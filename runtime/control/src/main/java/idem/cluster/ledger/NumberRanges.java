@@ -15,7 +15,7 @@ public record NumberRanges(@Tag(1) List<Span> spans) {
     /** Includes both ends. */
     public record Span(@Tag(1) long first, @Tag(2) long last) {}
 
-    static NumberRanges of(Collection<Long> numbers) {
+    public static NumberRanges of(Collection<Long> numbers) {
         return joining(numbers.stream().map(number -> new Span(number, number)));
     }
 

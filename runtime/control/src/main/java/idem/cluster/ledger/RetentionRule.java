@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -11,21 +12,35 @@ import java.util.TreeMap;
  *
  * @param keepMs is 0 if runs are kept for good
  * @param stoppedAtMs when each run, by its number, was first seen to have stopped
+ * @param awaitsArchive whether it spares the runs that are not {@code archived}
+ * @param archived the runs that a client has found in the cluster's archive
  */
 public record RetentionRule(
-        @Tag(1) long keepMs, @Tag(2) long clockMs, @Tag(3) Map<Long, Long> stoppedAtMs) {
+        @Tag(1) long keepMs,
+        @Tag(2) long clockMs,
+        @Tag(3) Map<Long, Long> stoppedAtMs,
+        @Tag(4) boolean awaitsArchive,
+        @Tag(5) NumberRanges archived) {
     /**
      * A rule keeps the disks from filling. It is off by default, since it destroys saved results. Turn it on where those are
      * archived, or are not needed for long. See journal/deleting-runs.md.
      */
-    static final RetentionRule OFF = new RetentionRule(0, 0, Map.of());
+    static final RetentionRule OFF = new RetentionRule(0, 0, Map.of(), false, NumberRanges.EMPTY);
+
+    public RetentionRule {
+        archived = Objects.requireNonNullElse(archived, NumberRanges.EMPTY);
+    }
 
     public boolean isOn() {
         return keepMs > 0;
     }
 
-    RetentionRule keeping(long millis) {
-        return new RetentionRule(millis, clockMs, millis > 0 ? stoppedAtMs : Map.of());
+    RetentionRule keeping(long millis, boolean untilArchived) {
+        return new RetentionRule(millis, clockMs, millis > 0 ? stoppedAtMs : Map.of(), untilArchived, archived);
+    }
+
+    RetentionRule withArchived(NumberRanges runs) {
+        return new RetentionRule(keepMs, clockMs, stoppedAtMs, awaitsArchive, archived.plus(runs));
     }
 
     RetentionRule at(long nowMs, List<RunRecord> runs) {
@@ -33,10 +48,11 @@ public record RetentionRule(
         runs.stream()
                 .filter(run -> !run.isRunning())
                 .forEach(run -> stamps.put(run.id(), stoppedAtMs.getOrDefault(run.id(), nowMs)));
-        return new RetentionRule(keepMs, nowMs, stamps);
+        return new RetentionRule(keepMs, nowMs, stamps, awaitsArchive, archived);
     }
 
     boolean hasExpired(RunRecord run) {
-        return isOn() && clockMs - stoppedAtMs.getOrDefault(run.id(), clockMs) >= keepMs;
+        boolean isSpared = awaitsArchive && !run.isTwin() && !archived.contains(run.id());
+        return isOn() && !isSpared && clockMs - stoppedAtMs.getOrDefault(run.id(), clockMs) >= keepMs;
     }
 }

@@ -35,6 +35,7 @@ public record ClusterStatus(
         List<String> behind,
         NumberRanges deleted,
         long keepMs,
+        boolean retentionAwaitsArchive,
         LeaderHistory lineage,
         long version) {
     /** A run as a disk knows it. Another may have been given its number since. */

@@ -199,8 +199,11 @@ public sealed interface Request {
     /** Keeps a run from being deleted, or with an empty reason lifts that. The time is by the client's wall clock. */
     record Hold(String identity, String reason, long atMs) implements ForLeader {}
 
-    /** Sets {@link idem.cluster.ledger.RetentionRule#keepMs}. */
-    record Retain(long keepMs) implements ForLeader {}
+    /** Sets the {@link idem.cluster.ledger.RetentionRule}. */
+    record Retain(long keepMs, boolean awaitsArchive) implements ForLeader {}
+
+    /** Says that the cluster's archive has some runs, so that the retention rule may delete them. */
+    record Archived(Set<String> identities) implements ForLeader {}
 
     /** Adds the deletions that a recovery found. */
     record AddTombstones(Tombstones tombstones) implements ForLeader {}

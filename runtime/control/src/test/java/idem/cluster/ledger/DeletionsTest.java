@@ -27,7 +27,7 @@ class DeletionsTest {
         apply(
                 new Entry.Delete("running"),
                 new Entry.Delete("held"),
-                new Entry.Retain(1),
+                new Entry.Retain(1, false),
                 new Entry.Age(0, 10),
                 new Entry.Age(10, 20));
         assertThat(identities()).containsExactly("running", "held");
@@ -41,7 +41,7 @@ class DeletionsTest {
         submit("run", Phase.FINISHED);
         apply(
                 new Entry.Age(0, 500),
-                new Entry.Retain(100),
+                new Entry.Retain(100, false),
                 new Entry.Age(0, 10),
                 new Entry.Age(10, 109),
                 new Entry.Age(10, 500));

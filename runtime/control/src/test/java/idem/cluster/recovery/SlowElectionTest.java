@@ -70,6 +70,7 @@ class SlowElectionTest {
                         List.of(),
                         NumberRanges.EMPTY,
                         0,
+                        false,
                         LeaderHistory.EMPTY,
                         0));
             default -> new Reply.Done();

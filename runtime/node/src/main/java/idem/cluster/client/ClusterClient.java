@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -307,8 +308,13 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Has runs deleted once they have been over for so long, or with zero never. */
-    public void retain(Duration time) {
-        line.ask(new Request.Retain(time.toMillis()), Reply.Done.class);
+    public void retain(Duration time, boolean awaitsArchive) {
+        line.ask(new Request.Retain(time.toMillis(), awaitsArchive), Reply.Done.class);
+    }
+
+    /** Tells a retention rule that awaits the cluster's archive of runs that are there. */
+    public void noteArchived(Set<String> identities) {
+        line.ask(new Request.Archived(identities), Reply.Done.class);
     }
 
     /** Moves shards and any seat off a node, or, with false, lets it take them again. It does not wait for them to go. */

@@ -116,6 +116,7 @@ class StoringAgainTest {
                         List.of(),
                         NumberRanges.EMPTY,
                         0,
+                        false,
                         LeaderHistory.EMPTY,
                         0));
             case Request.Submit submit -> {

@@ -133,6 +133,11 @@ public record Archive(ObjectStore store) {
         return entry.isEmpty() ? Optional.empty() : Optional.of(parse(entry.get(), ArchivedRun.class));
     }
 
+    /** Fails if the store does not answer. */
+    public void requireReachable() throws IOException {
+        var _ = store.list(INDEX);
+    }
+
     public String manifestOf(ArchivedRun run) throws IOException {
         return textOf(require(manifestKey(run)));
     }
