@@ -86,7 +86,9 @@ public final class DiskInventory {
                                 state.packs().stream().map(this::locate).toList(),
                                 state.course().shards().size())
                         .along(state.line())
-                        .withInput(state.input().stream().map(this::locate).toList());
+                        .withInput(state.input().stream().map(this::locate).toList())
+                        .withWiringInput(
+                                state.wiringInput().stream().map(this::locate).toList());
     }
 
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */

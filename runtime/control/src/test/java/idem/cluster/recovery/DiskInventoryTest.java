@@ -8,7 +8,9 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
@@ -108,6 +110,35 @@ class DiskInventoryTest {
                 .singleElement()
                 .satisfies(state -> assertThat(state.durableBlobs())
                         .containsExactly(new BlobRef("plan", 1, List.of(0)), new BlobRef("input", 1, List.of(4))));
+    }
+
+    @Test
+    void itCanStillBeWiredAnew() {
+        RunState state = SUBMITTED.withWiringInput(List.of(new BlobRef("files", 1, List.of(9))));
+        addVoter(0, acceptedBy(1).apply(new Entry.Submit("queued", Origin.UNKNOWN, state)), "plan", "input", "files");
+
+        assertThat(queued()).flatMap(RunState::wiringInput).containsExactly(new BlobRef("files", 1, List.of(0)));
+    }
+
+    @Test
+    void anOldLogGivesARunNeitherItsOldBuildNorThatBuildsPlan() {
+        BlobRef none = Origin.UNKNOWN.jar();
+        Ledger old = acceptedBy(1)
+                .apply(new Entry.Submit("moved", new Origin("p", none, "", none, "", "old", 0), SUBMITTED));
+        Ledger later = old.apply(
+                        new Entry.Reissue(List.of(new QueueTicket.Change(2, QueueTicket.QUEUED, QueueTicket.ALONE))))
+                .apply(new Entry.Rewire(2, 0, new Rewiring("new", "", "", none, List.of(), 1, SUBMITTED.line())));
+        addVoter(0, old, "plan", "input");
+        add(1, later.run(2).orElseThrow().listing());
+
+        FoundRun found = findings.runs().getLast();
+        RunRecord restored = Ledger.EMPTY
+                .apply(new Entry.Restore(found.listing(), found.queued()))
+                .runs()
+                .getFirst();
+
+        assertThat(restored.origin().build()).isEqualTo("new");
+        assertThat(restored.isRunning()).isFalse();
     }
 
     @Test
