@@ -13,6 +13,9 @@ public interface RunPorts {
     /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
     Optional<Ports> forRun(long tag);
 
+    /** Gives the time for the log of changes. */
+    long wallClockMs();
+
     /** Returns this node's {@link idem.cluster.ledger.NodeIdentity#build}. */
     String build();
 

@@ -30,7 +30,7 @@ public record NumberRanges(@Tag(1) List<Span> spans) {
         return spans.isEmpty() ? 0 : spans.getLast().last;
     }
 
-    NumberRanges plus(NumberRanges more) {
+    public NumberRanges plus(NumberRanges more) {
         return joining(Stream.concat(spans.stream(), more.spans.stream()));
     }
 

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param build the only one that may run it, as {@link idem.cluster.transport.Build#describe} puts it
  * @param submittedAtMillis by the client's wall clock; it is only ever shown
  * @param earlierBuilds those that it has been pinned to before, in order
+ * @param submitter the name in the client's certificate, which the leader puts here; empty if a build without roles accepted it
  */
 public record Origin(
         @Tag(1) String name,
@@ -30,7 +31,8 @@ public record Origin(
         @Tag(6) String build,
         @Tag(7) long submittedAtMillis,
         @Tag(20) RunOptions booking,
-        @Tag(40) List<EarlierBuild> earlierBuilds) {
+        @Tag(40) List<EarlierBuild> earlierBuilds,
+        @Tag(50) String submitter) {
 
     /** A build on which the run could not go on, and how many {@code results} it had saved by then. */
     public record EarlierBuild(
@@ -68,7 +70,7 @@ public record Origin(
             String build,
             long submittedAtMillis,
             RunOptions booking) {
-        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, List.of());
+        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, List.of(), "");
     }
 
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
@@ -120,20 +122,35 @@ public record Origin(
                 build,
                 submittedAtMillis,
                 booking,
-                earlierBuilds);
+                earlierBuilds,
+                submitter);
+    }
+
+    public Origin submittedBy(String who) {
+        return new Origin(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, earlierBuilds, who);
     }
 
     /** Returns the origin of a twin that a node has wired for the run which has this one, and this identity. */
     public Origin ofTwin(String identity, Rewiring twin) {
         RunOptions options = RunOptions.NONE.with(checks().ofTwin(identity));
-        return new Origin(name, jar, twin.codeSha256(), inputs, twin.jdk(), twin.build(), submittedAtMillis, options);
+        return new Origin(name, jar, twin.codeSha256(), inputs, twin.jdk(), twin.build(), submittedAtMillis, options)
+                .submittedBy(submitter);
     }
 
     Origin after(Rewiring next, int savedResults) {
         List<EarlierBuild> earlier = Stream.concat(earlierBuilds.stream(), Stream.of(asEarlierBuild(savedResults)))
                 .toList();
         return new Origin(
-                name, jar, next.codeSha256(), inputs, next.jdk(), next.build(), submittedAtMillis, booking, earlier);
+                name,
+                jar,
+                next.codeSha256(),
+                inputs,
+                next.jdk(),
+                next.build(),
+                submittedAtMillis,
+                booking,
+                earlier,
+                submitter);
     }
 
     private EarlierBuild asEarlierBuild(int savedResults) {

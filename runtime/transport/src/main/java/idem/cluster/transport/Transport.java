@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -51,6 +52,8 @@ public final class Transport implements AutoCloseable {
         roundTrips = new RoundTrips(self.address(), loop::nanoTime);
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
+        handlers.onMessage(
+                Service.REVOCATIONS, (_, _, body, _) -> links.revocations().add(Revocations.decode(body)));
         links.deliverTo(new Arrivals());
     }
 
@@ -169,6 +172,20 @@ public final class Transport implements AutoCloseable {
 
     public void onRequest(Service service, RequestHandler handler) {
         handlers.onRequest(service, handler);
+    }
+
+    /** Until this is called, only holders of a node's certificate are served. No other can send anything but requests. */
+    public void authorizeWith(Authorizer authorizer) {
+        handlers.authorizeWith(authorizer);
+    }
+
+    /** See {@link Links#rejection}. */
+    public Optional<String> rejection() {
+        return links.rejection();
+    }
+
+    public Revocations revocations() {
+        return links.revocations();
     }
 
     public void addListener(LinkListener listener) {
