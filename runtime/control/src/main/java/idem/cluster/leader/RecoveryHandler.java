@@ -92,6 +92,7 @@ final class RecoveryHandler {
                             Request.Delete _,
                             Request.Hold _,
                             Request.Retain _,
+                            Request.Archived _,
                             Request.Status _,
                             Request.Locate _,
                             Request.Unreachable _,
