@@ -17,7 +17,7 @@ The run has 90 core-seconds, of which 3% are 2.7. Starting a process takes 0.8. 
 
 What is compared loses little. A flip in a hash or a trail nearly always shows, and a sum of 1,000 samples rounds away about 10 of a double's 52 bits.
 
-So the trials were at fault in two ways. The five of the first kind ran on a machine so overloaded that the run had hardly begun: with three cores to itself, the same build was caught by its second check.
+So the trials were at fault in two ways. The five of the first kind ran on a machine so overloaded that one run took 30 s to begin: with three cores to itself, the same build was caught by its second check.
 The two of the third kind erred in one of 400 million operations, since the agent can't reach a kernel. But a scalar unit can fail alone, and a program can be all requests, so all three kinds stay in `bench/checking/trials`.
 In the last two the checks are at fault: recording a request costs about as much as serving it, and in a node's first 30 s far more.
 
@@ -37,6 +37,26 @@ the second kind in 1 run of 4, and the other three saved wrong results after abo
 A process used to start on any voter, which below 100 nodes may have a hub on its only core. Now any node may check: never one that is kept for a hub, and one with shards only after 5 s. Of the others, those without hubs come first.
 `SpotChecksTest` shows the choice. Its gain on machines of one core was not measured. Where all have shards, a start still takes a quarter of one node's core for 3 s. Nothing at a run's end waits for a check.
 
+## What was caught
+`bench/checking/trials`, on three cores of a busy AMD EPYC with AVX-512. Seconds count from the run's acceptance. The five miscompilations run in a build without their workarounds, in objects and
+in tasks by turns. **This is the series as far as it had got:** no fault had had its 20 trials.
+
+| fault | trials | failed in time | by a spot check | least, median and most seconds |
+| --- | --- | --- | --- | --- |
+| `every-operation` | 16 | 16 | 6 | 7, 11, 15 |
+| `rotate` | 16 | 16 | 16 | 10, 11, 13 |
+| `product` | 16 | 16 | 16 | 10, 11, 12 |
+| `range` | 15 | 15 | 15 | 10, 11, 13 |
+| `wrap` | 15 | 15 | 15 | 10, 11, 12 |
+| `merge` | 15 | 15 | 15 | 11, 11, 13 |
+| `outside-kernels` | 3 | 3 | 0 | 10, 12, 22 |
+| `few-samples` | 3 | 3 | 0 | 5, 9, 14 |
+
+With the first option above, `outside-kernels` was missed in one trial of two.
+
+A single wrong bit in a book's yearly loss was tried once each way, on `small`. By default the run still saved 21 wrong results of 22, with exit code 0, and `verify` named the book. With `--confirm` it saved none, and named
+the right machine. But the first object that it named was the group, which the books report to; why was not looked into.
+
 ## What the defaults cost
 `bench/checking/costs`, before the changes above, three times in turn on a quiet AMD EPYC of 32 cores without AVX-512, with 8 nodes. Each cell has seconds, and then core-seconds. All the ways saved the same bytes.
 
@@ -46,7 +66,10 @@ A process used to start on any voter, which below 100 nodes may have a hub on it
 | `scenarios` | 8.3, 8.2, 7.2; 58, 64, 50 | 7.9, 8.4, 7.2; 63, 62, 50 | 11.2, 7.4; 64, 55 | cut off |
 | `tree` | 3.4, 3.2, 3.2; 43, 41, 41 | 3.2, 3.2, 3.2; 41, 41, 42 | 3.2; 45 | cut off |
 
-The limit of 75 s on each pair of ways was too short. It cut off every confirmed run in its first job, and three of those without C2. "No C2" is `IDEM_C2=off`, so the engine lacks it too.
+The limit of 75 s on each pair of ways was too short. It cut off every confirmed run in its first job, and three of the nine jobs without C2. "No C2" is `IDEM_C2=off`, so the engine lacks it too.
+
+So `--confirm` was timed apart, after the changes, as the whole of `idem run --nodes 1` on one core, three times in turn. `small` with 3,000 samples took 17.0, 16.2 and 15.6 core-seconds unchecked, and 54.6, 58.3 and over 67
+confirmed; the last was stopped at 70 s. `tree` below 3,000,000 took 10.9, 10.5 and 11.7, against 27.5, 25.6 and 27.0.
 
 The cost of spot checks is lost in the runs' spread, which is too wide to prove 3%; that bound rests on their own accounts. Doing without C2 is nearly free where divisions or memory set the pace, but triples
 the main job's CPU time. So spot checks stay the default.
