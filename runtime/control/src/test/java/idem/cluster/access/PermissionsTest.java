@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ class PermissionsTest {
         assertThat(rolesOfKinds(Request.class, SUBMIT, Permissions::neededFor))
                 .containsExactlyInAnyOrderEntriesOf(table("""
                 READER WhoLeads WhyNoLeader Status Watch Trace Locate Unreachable Counters Inspect ReadLog
-                SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete
+                SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived
                 OPERATOR Hold Retain Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode
                 NODE Allowance Inventory ReadBack EnterEra FoundGroup Unanswered AddTombstones Restore Listing Dispute
@@ -84,7 +85,7 @@ class PermissionsTest {
 
     @Test
     void aRequestGetsNoFurtherOnAnotherServiceOrInsideAnother() {
-        Request retain = new Request.Retain(1);
+        Request retain = new Request.Retain(1, false);
         assertThat(reaches(Role.OPERATOR, Service.CLIENT, retain)).isTrue();
         for (Service service : Calls.SERVICES) {
             assertThat(reaches(Role.SUBMITTER, service, retain)).isFalse();
@@ -124,13 +125,19 @@ class PermissionsTest {
         Function<Request.ForLeader, Optional<String>> objection =
                 request -> Permissions.objectionTo(ann(Role.SUBMITTER), request, ledger);
 
-        assertThat(Stream.of(new Request.Cancel(1), new Request.Delete(ANNS), twinOf(ANNS), new Request.SkipRuns(1_000))
+        assertThat(Stream.of(
+                                new Request.Cancel(1),
+                                new Request.Delete(ANNS),
+                                new Request.Archived(Set.of(ANNS)),
+                                twinOf(ANNS),
+                                new Request.SkipRuns(1_000))
                         .map(objection))
                 .allMatch(Optional::isEmpty);
         assertThat(Stream.of(
                                 new Request.Cancel(2),
                                 new Request.Cancel(3),
                                 new Request.Delete(BOBS),
+                                new Request.Archived(Set.of(ANNS, BOBS)),
                                 new Request.Delete("to come"),
                                 twinOf(BOBS),
                                 new Request.SkipRuns(Long.MAX_VALUE))
