@@ -12,6 +12,15 @@ public interface Wiring {
     Input input();
 
     /**
+     * Runs a check of the input on another core, while the wiring goes on. If it throws, the run is refused as if {@code wire} had
+     * ended by throwing that. If several throw, the one that was given first counts.
+     *
+     * <p>It runs on a private copy of {@code check} and all that it reaches, and sees static state as the initializers left it, so
+     * it can change nothing. It may hold {@link InputFile}s, but not this wiring, its input, a reference or a publisher.
+     */
+    void validate(Runnable check);
+
+    /**
      * Creates an active object from a private copy of {@code object} and all that it reaches.
      *
      * @param name unique in the program; shown in reports

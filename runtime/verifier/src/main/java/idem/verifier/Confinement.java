@@ -9,12 +9,15 @@ import idem.verifier.runtime.Identities;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Runs a check on a thread of its own, and turns every way in which a program can spoil it into one line: malformed
@@ -26,6 +29,7 @@ final class Confinement {
     private final Duration limit;
     private volatile String phase = "reading the program's class files";
     private final AtomicBoolean progressed = new AtomicBoolean();
+    private final List<Thread> helpers = new CopyOnWriteArrayList<>();
 
     Confinement(Duration limit) {
         this.limit = limit;
@@ -39,6 +43,17 @@ final class Confinement {
     /** Keeps the present second from counting, since a large input may take any time to read. */
     void noteProgress() {
         progressed.set(true);
+    }
+
+    /** Makes a further thread for the program's code, which is stopped if the check fails. */
+    Thread newHelper(Runnable work) {
+        Thread helper = Thread.ofPlatform()
+                .name("idem-validation")
+                .stackSize(Stacks.BYTES)
+                .daemon()
+                .unstarted(work);
+        helpers.add(helper);
+        return helper;
     }
 
     <T> T run(Supplier<T> check) {
@@ -67,8 +82,13 @@ final class Confinement {
                 case null, default -> new BadProgramException(phase + " failed, and so did explaining why", e);
             };
         } catch (TimeoutException e) {
+            String where = Stream.concat(Stream.of(thread), helpers.stream())
+                    .map(stuck -> at(stuck.getStackTrace()))
+                    .filter(place -> !place.isEmpty())
+                    .findFirst()
+                    .orElse("");
             throw new BadProgramException(
-                    phase + " did not finish in " + limit.toSeconds() + " s" + at(thread.getStackTrace())
+                    phase + " did not finish in " + limit.toSeconds() + " s" + where
                             + "; look for an endless loop, or allow longer with IDEM_JAVA_OPTS=-Didem.check.seconds=N",
                     e);
         } catch (InterruptedException _) {
@@ -77,6 +97,9 @@ final class Confinement {
         } finally {
             if (!task.isDone()) {
                 Watchdog.stop(thread);
+            }
+            if (task.state() != Future.State.SUCCESS) {
+                helpers.stream().filter(Thread::isAlive).forEach(Watchdog::stop);
             }
         }
     }

@@ -155,7 +155,8 @@ public final class Verifier {
                 traced,
                 new WiringRun.Listener(
                         confinement::noteProgress,
-                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
+                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()),
+                confinement::newHelper);
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();

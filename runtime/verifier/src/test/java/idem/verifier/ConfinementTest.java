@@ -60,14 +60,46 @@ class ConfinementTest {
         assertStopped(LoopsInAStream.class, "a static initializer did not finish in 3 s");
     }
 
+    public static final class ValidatesForEver implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.validate(() -> {
+                var _ = Stream.iterate(0, n -> n).filter(n -> n > 0).count();
+            });
+        }
+    }
+
+    @Test
+    void soIsAnEndlessValidation() throws InterruptedException {
+        assertStopped(ValidatesForEver.class, "the wiring did not finish in 3 s at ConfinementTest.java:");
+    }
+
+    public static final class RefusesWhileItValidates implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            new ValidatesForEver().wire(wiring);
+            throw new IllegalStateException("no");
+        }
+    }
+
+    @Test
+    void aWiringThatThrowsLeavesNoValidationRunning() throws InterruptedException {
+        assertThat(errorOf(RefusesWhileItValidates.class)).contains("IllegalStateException: no");
+        assertThreadsEnd();
+    }
+
     private static void assertStopped(Class<? extends Program> program, String message) throws InterruptedException {
         accepted(Hello.class); // Loads the verifier, which must not count against the short limit.
         assertThatThrownBy(
                         () -> Verifier.check(ProgramSource.ofClass(program), MemoryInput.EMPTY, Duration.ofSeconds(3)))
                 .isInstanceOf(BadProgramException.class)
                 .hasMessageStartingWith(message);
+        assertThreadsEnd();
+    }
+
+    private static void assertThreadsEnd() throws InterruptedException {
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            if (thread.getName().equals("idem-check")) {
+            if (thread.getName().matches("idem-(check|validation)")) {
                 assertThat(thread.join(Duration.ofSeconds(30))).isTrue();
             }
         }

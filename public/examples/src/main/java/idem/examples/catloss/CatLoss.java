@@ -26,9 +26,10 @@ public final class CatLoss implements Program {
 
     static void wire(
             Wiring wiring, Settings settings, Lookahead lookahead, BiFunction<Sampler, Claimant, Policy> newPolicy) {
+        InputFile events = wiring.input().file("events.csv");
+        wiring.validate(() -> Events.check(events, settings));
         List<Treaty> treaties = Treaty.read(wiring.input());
         List<Cover> covers = Cover.read(wiring.input(), settings, treaties.size());
-        InputFile events = wiring.input().file("events.csv");
 
         // The order of declaration breaks ties between equal keys: the catalogue goes first, and policies by their ids.
         Catalogue catalogue = wiring.declare("catalogue", Catalogue.class);
@@ -62,7 +63,6 @@ public final class CatLoss implements Program {
         for (Peril peril : perils) {
             wiring.define(peril, new CoastalPeril(regions));
         }
-        Events.check(events, settings);
         catalogue.run();
     }
 

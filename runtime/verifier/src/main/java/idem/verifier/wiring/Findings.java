@@ -16,6 +16,10 @@ final class Findings {
         this.traced = traced;
     }
 
+    Findings forAnotherThread() {
+        return new Findings(traced);
+    }
+
     /** Returns the innermost line of program code on the calling thread's stack, or nothing in an untraced run. */
     String location() {
         if (!traced) {

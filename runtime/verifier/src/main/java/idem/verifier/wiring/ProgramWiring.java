@@ -22,6 +22,7 @@ final class ProgramWiring extends Anonymous implements Wiring {
     private final StaticObjects statics;
     private final Findings findings;
     private final WiringActivity activity;
+    private final Validations validations;
     private final List<Declaration> declarations = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
 
@@ -40,17 +41,32 @@ final class ProgramWiring extends Anonymous implements Wiring {
         }
     }
 
-    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity) {
+    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity, Validations validations) {
         super("wiring");
         this.statics = statics;
         this.findings = findings;
         this.activity = activity;
+        this.validations = validations;
     }
 
     @Override
     public Input input() {
         activity.requireOpen();
         return activity.input();
+    }
+
+    @Override
+    public void validate(Runnable check) {
+        activity.requireOpen();
+        StateCopy copy = new StateCopy(Objects.requireNonNull(check, "the check is null"), statics);
+        if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
+            findings.refuseHere(
+                    RefusalCode.LEAKED_REFERENCE,
+                    "the check that Wiring.validate is given holds a reference, a publisher, the wiring or its input",
+                    "open the files first, and let the check use only those and plain data");
+        } else {
+            validations.begin((Runnable) copy.result());
+        }
     }
 
     @Override

@@ -2,8 +2,10 @@ package idem.verifier.wiring;
 
 import idem.api.Future;
 import idem.api.Input;
+import idem.api.InvalidInputException;
 import idem.api.Merged;
 import idem.api.Sender;
+import idem.api.spi.Activity;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogLines;
 import idem.verifier.logs.LogMessage;
@@ -39,13 +41,38 @@ final class WiringActivity extends WiredActivity {
         ownStatics = new WiringStatics(statics);
     }
 
+    private WiringActivity(WiringActivity wiring, Findings findings) {
+        statics = wiring.statics;
+        this.findings = findings;
+        input = wiring.input;
+        ownStatics = new WiringStatics(statics);
+    }
+
+    /** Returns one that can read the files which this one opens, and has nothing else in common with it. */
+    WiringActivity forAnotherThread(Findings own) {
+        return new WiringActivity(this, own);
+    }
+
     List<WiringRequest> requests() {
         return requests;
     }
 
-    void close() {
-        closed = true;
-        printed.finish();
+    /** Runs all its code, on the calling thread. What that throws is passed on, unless a refusal explains it, and then it returns false. */
+    boolean run(Runnable code) {
+        Activity.enter(this);
+        try {
+            code.run();
+            return true;
+        } catch (RuntimeException e) {
+            if (findings.refusals().isEmpty() || e instanceof InvalidInputException) {
+                throw e;
+            }
+            return false;
+        } finally {
+            closed = true;
+            printed.finish();
+            Activity.enter(null);
+        }
     }
 
     void requireOpen() {

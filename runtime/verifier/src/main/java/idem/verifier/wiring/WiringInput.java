@@ -12,15 +12,16 @@ import idem.verifier.input.RunInput;
 import idem.verifier.input.SpillFile;
 import idem.verifier.input.UnreadableInputError;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
-/** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. */
+/** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. Any thread may read an open file. */
 final class WiringInput extends Anonymous implements Input, InputReader {
     /** A wiring that has read its files so many times over may well be in an endless loop. */
     private static final int MOST_PASSES = 8;
@@ -28,9 +29,9 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     private final Input files;
     private final WiringActivity activity;
     private final WiringRun.Listener listener;
-    private final Map<String, FileContent> opened = new HashMap<>();
+    private final Map<String, FileContent> opened = new ConcurrentHashMap<>();
     private final SortedMap<String, FileContent> handedOver = new TreeMap<>();
-    private long allowedBytes;
+    private final AtomicLong allowedBytes = new AtomicLong();
 
     WiringInput(Input files, WiringActivity activity, WiringRun.Listener listener) {
         super("input");
@@ -60,8 +61,7 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     @Override
     public void read(String file, long position, byte[] into, int offset, int length) {
         Objects.requireNonNull(opened.get(file)).read(position, into, offset, length);
-        allowedBytes -= length;
-        if (length > 0 && allowedBytes > 0) {
+        if (length > 0 && allowedBytes.addAndGet(-length) > 0) {
             listener.onProgress().run();
         }
     }
@@ -82,7 +82,7 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     private FileContent open(String file) {
         FileContent stored = fromHost(file, () -> RandomAccessInput.open(files, file));
         FileContent content = Gzip.isItsName(file) ? unpack(file, stored) : stored;
-        allowedBytes += MOST_PASSES * content.size();
+        allowedBytes.addAndGet(MOST_PASSES * content.size());
         return content;
     }
 

@@ -1,15 +1,14 @@
 package idem.verifier.wiring;
 
 import idem.api.Input;
-import idem.api.InvalidInputException;
 import idem.api.Program;
-import idem.api.spi.Activity;
 import idem.verifier.graph.Node;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.WiringRequest;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -21,9 +20,9 @@ import java.util.function.Supplier;
  */
 public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput input, List<Refusal> refusals) {
     /**
-     * Hears how the wiring uses its input, on the wiring's thread.
+     * Hears how the wiring uses its input.
      *
-     * @param onProgress is called whenever it gets further with reading
+     * @param onProgress is called whenever it gets further with reading, on any thread
      * @param onKept is given each file when it is first handed to an object
      */
     public record Listener(Runnable onProgress, Consumer<RunInput> onKept) {}
@@ -32,23 +31,24 @@ public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput
      * Makes the program and wires it, on the calling thread. What it throws is passed on, unless a refusal explains it.
      *
      * @param traced whether to find the source line of each step, which costs more than the step itself
+     * @param threads makes those of its {@link Validations}, which may still be running if this throws
      */
     public static WiringRun of(
-            Supplier<Program> program, Input files, StaticObjects statics, boolean traced, Listener listener) {
+            Supplier<Program> program,
+            Input files,
+            StaticObjects statics,
+            boolean traced,
+            Listener listener,
+            ThreadFactory threads) {
         Findings findings = new Findings(traced);
         WiringActivity activity = new WiringActivity(statics, findings, files, listener);
-        ProgramWiring wiring = new ProgramWiring(statics, findings, activity);
-        Activity.enter(activity);
-        try {
-            program.get().wire(wiring);
-        } catch (RuntimeException e) {
-            if (findings.refusals().isEmpty() || e instanceof InvalidInputException) {
-                throw e;
+        Validations validations = new Validations(activity, findings, threads);
+        ProgramWiring wiring = new ProgramWiring(statics, findings, activity, validations);
+        try (validations) {
+            if (!activity.run(() -> program.get().wire(wiring))) {
+                return new WiringRun(List.of(), List.of(), RunInput.EMPTY, findings.refusals());
             }
-            return new WiringRun(List.of(), List.of(), RunInput.EMPTY, findings.refusals());
-        } finally {
-            activity.close();
-            Activity.enter(null);
+            validations.await();
         }
         Consumables.refuse(statics, findings);
         return new WiringRun(

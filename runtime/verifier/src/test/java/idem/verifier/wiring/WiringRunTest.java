@@ -107,7 +107,8 @@ class WiringRunTest {
                 MemoryInput.EMPTY,
                 StaticObjects.of(new TreeMap<>(), getClass().getClassLoader()),
                 false,
-                new WiringRun.Listener(() -> {}, _ -> {}));
+                new WiringRun.Listener(() -> {}, _ -> {}),
+                Thread::new);
         assertThatIllegalStateException().isThrownBy(() -> kept[0].declare("late", Ledger.class));
         assertThatIllegalStateException().isThrownBy(input[0]::files);
     }
