@@ -7,6 +7,7 @@ import idem.engine.ports.Threads;
 import idem.engine.tasks.NextTask;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -36,11 +37,14 @@ public final class ShardScheduler {
     private static final long FAVOUR_LAPSES_NS = 5_000_000_000L;
 
     private final Threads workers;
+    private final int cores;
     private final LongSupplier nanoClock;
+    private final SpinningLock lock = new SpinningLock();
     private final Queue<Turn> waiting = new PriorityQueue<>();
     private final Queue<Turn> background = new PriorityQueue<>();
     private final Runnable serveNext = this::serveNext;
     private final FairShares shares = new FairShares();
+    private final AtomicInteger unfinishedTurns = new AtomicInteger();
 
     // Running tasks read these two, without the lock, to learn whether they are in the way.
     private volatile int waitingTurns;
@@ -87,7 +91,8 @@ public final class ShardScheduler {
         }
     }
 
-    public ShardScheduler(Threads workers, LongSupplier nanoClock) {
+    public ShardScheduler(Threads workers, int cores, LongSupplier nanoClock) {
+        this.cores = cores;
         this.nanoClock = nanoClock;
         this.workers = workers;
     }
@@ -97,17 +102,29 @@ public final class ShardScheduler {
         return new Seat(hasMail);
     }
 
+    /** Counts the workers for which this run has no turn, either queued or running. */
+    public int idleWorkers() {
+        return Math.max(0, cores - unfinishedTurns.get());
+    }
+
     private void serveNext() {
         Job job;
         FairShares.Account account;
-        synchronized (this) {
+        lock.lock();
+        try {
             job = waiting.isEmpty() ? background.remove().job : takeWaiting();
             job.seat.queuedForTasks = false;
             job.seat.purpose = job.purpose;
             account = job.purpose == Purpose.OBJECTS ? job.seat.objectAccount : job.seat.taskAccount;
+        } finally {
+            lock.unlock();
         }
         long startNs = nanoClock.getAsLong();
-        job.action.run();
+        try {
+            job.action.run();
+        } finally {
+            unfinishedTurns.decrementAndGet();
+        }
         if (job.purpose != Purpose.BACKGROUND_TASKS) {
             account.charge(job.seat.priceOf(startNs, nanoClock.getAsLong() - startNs));
         }
@@ -167,9 +184,13 @@ public final class ShardScheduler {
 
         /** Queues a turn, in which {@code action} should ask what {@link #work} it is for. */
         public void execute(Runnable action, Demand demand) {
-            synchronized (ShardScheduler.this) {
+            lock.lock();
+            try {
                 enqueue(action, demand);
+            } finally {
+                lock.unlock();
             }
+            unfinishedTurns.incrementAndGet();
             workers.execute(serveNext);
         }
 
@@ -189,11 +210,14 @@ public final class ShardScheduler {
             if (!queuedForTasks) {
                 return;
             }
-            synchronized (ShardScheduler.this) {
+            lock.lock();
+            try {
                 if (queuedForTasks) {
                     Job job = withdraw();
                     enqueue(job.action, job.demand);
                 }
+            } finally {
+                lock.unlock();
             }
         }
 
@@ -222,9 +246,12 @@ public final class ShardScheduler {
             if (areUrgentlyWanted() || workers.areWantedByOthers()) {
                 return false;
             }
-            synchronized (ShardScheduler.this) {
+            lock.lock();
+            try {
                 return background.isEmpty()
                         || task.number() <= background.element().job.taskNumber();
+            } finally {
+                lock.unlock();
             }
         }
 
@@ -236,6 +263,11 @@ public final class ShardScheduler {
                         case AWAITED_TASKS -> waitingObjectTurns > 0 || hasMail.getAsBoolean();
                         case BACKGROUND_TASKS -> waitingTurns > 0 || hasMail.getAsBoolean();
                     };
+        }
+
+        /** Counts the workers that could make way for what is urgent. Mail that may give idle ones work needs this very one. */
+        public int interruptibleWorkers() {
+            return idleWorkers() > 0 && hasMail.getAsBoolean() ? 1 : cores;
         }
 
         private long priceOf(long startNs, long tookNs) {
