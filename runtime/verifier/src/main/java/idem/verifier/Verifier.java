@@ -179,9 +179,7 @@ public final class Verifier {
                     node.state(),
                     node.statics(),
                     senders.of(objects.size()),
-                    node.publishers().stream()
-                            .flatMap(publisher -> publisher.patterns().stream())
-                            .toList()));
+                    patternsOf(node)));
         }
         confinement.enter("making the code suspendable");
         return new CheckedProgram(
@@ -195,6 +193,14 @@ public final class Verifier {
                 code.warnings(),
                 source.originals(),
                 input);
+    }
+
+    private static List<String> patternsOf(Node node) {
+        return node.publishers().isEmpty()
+                ? List.of()
+                : node.publishers().stream()
+                        .flatMap(publisher -> publisher.patterns().stream())
+                        .toList();
     }
 
     private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {

@@ -105,14 +105,15 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
             Consumer<byte[]> onPack,
             Supplier<SortedMap<String, List<BlobRef>>> input) {
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program.suspendable(), program.loader()));
+        var names = CompletableFuture.supplyAsync(
+                () -> Names.of(program.objects().stream().map(WiredObject::name).toList()));
         Partition partition = cut.get();
         var writer = new InitialImages(program, partition);
         Packing packing = Packing.of(partition.shards(), writer::imageOf, onPack);
-        Names names = Names.of(program.objects().stream().map(WiredObject::name).toList());
         var plan = new Plan(
                 program.classes(),
                 runnable.join(),
-                names,
+                names.join(),
                 partition.shardOf(),
                 wantedShards,
                 packing.firstPack(),

@@ -76,7 +76,7 @@ final class ProgramWiring extends Anonymous implements Wiring {
             findings.refuseHere(
                     RefusalCode.BAD_WIRING, "two objects are named " + name, "give each object a name of its own");
         }
-        if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+        if (hasLoneSurrogate(name)) {
             findings.refuseHere(
                     RefusalCode.BAD_WIRING,
                     "the name " + name + " holds half of a surrogate pair",
@@ -124,7 +124,13 @@ final class ProgramWiring extends Anonymous implements Wiring {
             callees[i] = (int) copy.references().get(i).id();
         }
         declared.node = new Node(
-                declared.name, declared.type, state, ownStatics, findings.location(), callees, copy.publishers());
+                declared.name,
+                declared.type,
+                state,
+                ownStatics,
+                findings.location(),
+                callees,
+                List.copyOf(copy.publishers()));
     }
 
     @Override
@@ -164,6 +170,15 @@ final class ProgramWiring extends Anonymous implements Wiring {
             nodes.add(Node.undefined(declared.name, declared.type, declared.location));
         }
         return nodes;
+    }
+
+    private static boolean hasLoneSurrogate(String name) {
+        for (int at = 0; at < name.length(); at++) {
+            if (Character.isSurrogate(name.charAt(at))) {
+                return name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE);
+            }
+        }
+        return false;
     }
 
     private int idOf(Object reference, String method) {
