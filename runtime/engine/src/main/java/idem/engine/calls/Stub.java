@@ -39,22 +39,14 @@ public abstract class Stub implements ObjectReference {
 
     /** Adds a flat request that takes no future, and returns where its {@code stride} words go in {@link #pageOf}. */
     protected static int append(Stub stub, int method, int stride, long key) {
-        return fits(stub, method, stride, key)
-                ? advance(stub, stride, key)
-                : stub.outlet.append(method, stride, null, key);
+        return fits(stub, method, stride, key) ? advance(stub, stride, key) : askOutlet(stub, method, stride, key);
     }
 
     /** Does the same for a request with a future. It returns -1, and adds nothing, if a run can't carry that one. */
     protected static int append(Stub stub, int method, int stride, long key, @Nullable Object future) {
-        if (!(future instanceof NamedFuture<?> named)) {
-            return -1;
-        }
-        if (named.number() == stub.futureNumber
-                && named.caller() == stub.futureCaller
-                && fits(stub, method, stride, key)) {
-            return advance(stub, stride, key);
-        }
-        return Words.isBrief(named) ? stub.outlet.append(method, stride, named, key) : -1;
+        return future instanceof NamedFuture<?> named && carries(stub, named) && fits(stub, method, stride, key)
+                ? advance(stub, stride, key)
+                : askOutlet(stub, method, stride, key, future);
     }
 
     protected static int[] pageOf(Stub stub) {
@@ -110,6 +102,20 @@ public abstract class Stub implements ObjectReference {
                 && stride <= stub.limit - stub.at
                 && key >= stub.lastKey
                 && stub.pages.writerId == Thread.currentThread().threadId();
+    }
+
+    private static boolean carries(Stub stub, NamedFuture<?> future) {
+        return ((future.number() ^ stub.futureNumber) | (future.caller() ^ stub.futureCaller)) == 0;
+    }
+
+    private static int askOutlet(Stub stub, int method, int stride, long key) {
+        return stub.outlet.append(method, stride, null, key);
+    }
+
+    private static int askOutlet(Stub stub, int method, int stride, long key, @Nullable Object future) {
+        return future instanceof NamedFuture<?> named && Words.isBrief(named)
+                ? stub.outlet.append(method, stride, named, key)
+                : -1;
     }
 
     private static int advance(Stub stub, int stride, long key) {

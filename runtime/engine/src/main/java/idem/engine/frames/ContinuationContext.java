@@ -235,7 +235,8 @@ public final class ContinuationContext {
 
     /** {@return whether the caller must now save its frame and return} */
     public boolean poll() {
-        return isTestDue() && preempt(false);
+        // Without SplitIfBlocks, each inlined method that returns a boolean costs the program's loop another test.
+        return (--fuel <= 0 || nudged) && preempt(false);
     }
 
     /** As {@link #poll()}, in a method that the JDK or an initializer may have called. */

@@ -75,7 +75,7 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,*-Protocol::serve*",
             "-XX:CompileCommand=dontinline,*-Protocol::dispatch",
             // With its slow path in it, a stub would be too large to inline into a program's loop.
-            "-XX:CompileCommand=dontinline,idem.engine.channels.Outbox::append",
+            "-XX:CompileCommand=dontinline,idem.engine.calls.Stub::askOutlet",
             // Less than half the usual. Inlining what is already compiled doubled the time spent compiling, for no
             // gain.
             "-XX:InlineSmallCode=1000",
@@ -94,24 +94,36 @@ public final class NodeJvm {
             // calls.
             "-XX:Tier4MinInvocationThreshold=200");
 
-    /** Several threads run this code at once, and until it is optimized they fight over its profile's counters. */
+    /**
+     * Several threads run this code at once, and until it is optimized they fight over its profile's counters. The names are whole,
+     * since the JVM would search for each wildcard's text whenever the counter of any method overflowed.
+     */
     private static final List<String> SHARED_SNAPSHOTS = Stream.of(
                     "Admission",
+                    "Admission$Admitter",
+                    "Admission$Newcomers",
                     "ArrayPage",
                     "Column",
+                    "Column$OfPrimitives",
+                    "Column$OfReferences",
                     "FieldPage",
                     "Frontier",
+                    "Frontier$Feed",
                     "IdentityHashes",
                     "IntList",
                     "MarkAndSweep",
+                    "MarkAndSweep$Marker",
                     "ObjectTable",
                     "Page",
+                    "PagedGraph",
                     "Prefetcher",
-                    "Primitive",
+                    "PrimitiveArrayPage",
+                    "PrimitiveField",
                     "References",
                     "StringPage",
-                    "Value")
-            .map(prefix -> "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot." + prefix + "*::*,0.05")
+                    "ValueReader",
+                    "ValueWriter")
+            .map(name -> "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot." + name + "::*,0.05")
             .toList();
 
     private static final List<String> CROWDED = List.of(
