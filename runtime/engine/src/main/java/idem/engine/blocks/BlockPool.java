@@ -1,34 +1,46 @@
 package idem.engine.blocks;
 
-import java.util.Arrays;
+import java.lang.ref.SoftReference;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A worker thread's spare arrays, for pages of {@link Blocks} and for scratch space. Each thread has its own, so an array that
- * is used again is likely to be in that core's cache.
+ * Spare arrays, for pages of {@link Blocks} and for scratch space. Each thread has a few of its own, so an array that is used again
+ * is likely to be in that core's cache.
+ *
+ * <p>The rest are shared. Queues fill and drain in waves, and the thread that drains one is seldom the one that fills it next.
+ * Whatever is not kept between two waves is allocated again, and lives just long enough to be promoted.
  */
 public final class BlockPool {
     public static final int[] NONE = {};
-
-    private static final ThreadLocal<BlockPool> OF_THREAD = ThreadLocal.withInitial(BlockPool::new);
-    private static final int LEAST_SHIFT = 5;
     static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
-    /** Queues fill and drain in waves. What doesn't fit here between two waves is allocated again, and promoted. */
-    private static final long MOST_WORDS =
-            Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors() / Integer.BYTES;
+    private static final long HEAP_WORDS = Runtime.getRuntime().maxMemory() / Integer.BYTES;
+    private static final long MOST_SHARED_WORDS = HEAP_WORDS / 8;
+    private static final long MOST_OWN_WORDS =
+            Math.min(HEAP_WORDS / 32 / Runtime.getRuntime().availableProcessors(), 2 << 20);
+
+    private static final int LEAST_SHIFT = 5;
 
     /** No array of more than 2 to this power is kept. A large heap has room for the rounds of a merge with thousands of senders. */
     private static final int MOST_SHIFT =
-            Math.clamp(Long.numberOfTrailingZeros(Long.highestOneBit(MOST_WORDS / 2)), 20, 24);
+            Math.clamp(Long.numberOfTrailingZeros(Long.highestOneBit(HEAP_WORDS / 128)), 20, 24);
 
-    private final int[][][] spare = new int[MOST_SHIFT + 1][1][];
-    private final int[] counts = new int[MOST_SHIFT + 1];
-    private long spareWords;
+    private static final ThreadLocal<BlockPool> OF_THREAD = ThreadLocal.withInitial(BlockPool::new);
+
+    /** They are held softly, so that nothing runs out of memory for their sake. The class's lock guards them. */
+    private static SoftReference<@Nullable SpareArrays> shared = new SoftReference<>(null);
+
+    private final SpareArrays own = new SpareArrays(MOST_OWN_WORDS);
 
     private BlockPool() {}
 
     public static BlockPool ofThisThread() {
         return OF_THREAD.get();
+    }
+
+    /** Leaves the shared arrays to the collector, for a caller that is about to weigh the heap. */
+    public static synchronized void dropShared() {
+        shared.clear();
     }
 
     /** Returns an array of at least so many words, which may hold anything. */
@@ -37,7 +49,9 @@ public final class BlockPool {
         if (shift > MOST_SHIFT) {
             return new int[(int) Math.min(5L * words / 4, LONGEST_ARRAY)];
         }
-        return counts[shift] == 0 ? new int[1 << shift] : pop(shift);
+        int[] array = own.poll(shift);
+        array = array.length > 0 ? array : takeShared(shift);
+        return array.length > 0 ? array : new int[1 << shift];
     }
 
     public void give(int[] array) {
@@ -45,38 +59,26 @@ public final class BlockPool {
         if (shift < LEAST_SHIFT || shift > MOST_SHIFT || array.length != 1 << shift) {
             return;
         }
-        if (counts[shift] == spare[shift].length) {
-            spare[shift] = Arrays.copyOf(spare[shift], 2 * counts[shift]);
-        }
-        spare[shift][counts[shift]++] = array;
-        spareWords += array.length;
-        while (spareWords > MOST_WORDS) {
-            var _ = pop(bulkiestShift());
+        own.add(array);
+        while (own.isOverfull()) {
+            share(own.evict());
         }
     }
 
-    /** Returns an array of at least {@code words} that starts with {@code old}'s from {@code from} to {@code to}. */
-    public int[] exchange(int[] old, int from, int to, int words) {
-        int[] array = take(words);
-        System.arraycopy(old, from, array, 0, to - from);
-        give(old);
-        return array;
+    private static synchronized int[] takeShared(int shift) {
+        SpareArrays spares = shared.get();
+        return spares == null ? NONE : spares.poll(shift);
     }
 
-    private int[] pop(int shift) {
-        int[] array = spare[shift][--counts[shift]];
-        spare[shift][counts[shift]] = NONE;
-        spareWords -= 1 << shift;
-        return array;
-    }
-
-    private int bulkiestShift() {
-        int bulkiest = LEAST_SHIFT;
-        for (int shift = LEAST_SHIFT; shift <= MOST_SHIFT; shift++) {
-            if ((long) counts[shift] << shift > (long) counts[bulkiest] << bulkiest) {
-                bulkiest = shift;
-            }
+    private static synchronized void share(int[] array) {
+        SpareArrays spares = shared.get();
+        if (spares == null) {
+            spares = new SpareArrays(MOST_SHARED_WORDS);
+            shared = new SoftReference<>(spares);
         }
-        return bulkiest;
+        spares.add(array);
+        while (spares.isOverfull()) {
+            var _ = spares.evict();
+        }
     }
 }

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import idem.engine.blocks.BlockPool;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -144,6 +145,9 @@ final class Heap {
     void tidy() {
         boolean judgesKnow = comingPauseMs == 0 || nanoClock.getAsLong() - noticeGivenNs > NOTICE_NS;
         if (judgesKnow && tidyingDue) {
+            if (weighingWanted) {
+                BlockPool.dropShared();
+            }
             fullGcPolicy.done(liveBytes(), forecast.lastMs());
             weighingWanted = false;
             weighedNs = nanoClock.getAsLong();

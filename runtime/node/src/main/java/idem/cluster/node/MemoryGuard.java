@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;
 import java.util.Collections;
@@ -222,6 +223,7 @@ final class MemoryGuard implements AutoCloseable {
 
     /** Collects everything, and returns what is left that a run could be blamed for. */
     private long lastingBytes(Heap heap) {
+        BlockPool.dropShared();
         long liveBytes = heap.liveBytes();
         long passingBytes = runs.values().stream()
                 .mapToLong(ward -> ward.passingBytes().getAsLong())
