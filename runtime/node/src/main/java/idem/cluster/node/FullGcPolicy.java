@@ -19,22 +19,34 @@ final class FullGcPolicy {
     private long liveBytes;
     private long pauseMs;
 
+    /** The most that runs have held for their commits, and what that was at the last collection. */
+    private long mostPassingBytes;
+
+    private long collectedPassingBytes;
+
     /** Garbage costs nothing in the {@code touchedOldBytes}, which the JVM touched as it started. */
     FullGcPolicy(boolean crowded, long touchedOldBytes) {
         this.crowded = crowded;
         this.touchedOldBytes = touchedOldBytes;
     }
 
+    /** Hears what runs hold until their commits. That is mostly logs, whose pages are used again, so its growth is no garbage. */
+    void observePassing(long bytes) {
+        mostPassingBytes = Math.max(mostPassingBytes, bytes);
+    }
+
     boolean isDue(long usedBytes, long oldBytes) {
         if (crowded) {
             return usedBytes > liveBytes + Math.max(liveBytes / 2, CROWDED_GARBAGE_BYTES);
         }
+        long knownBytes = liveBytes + mostPassingBytes - collectedPassingBytes;
         return pauseMs <= LONGEST_PAUSE_MS
-                && oldBytes > Math.max(touchedOldBytes, liveBytes + Math.max(liveBytes, ROOMY_GARBAGE_BYTES));
+                && oldBytes > Math.max(touchedOldBytes, knownBytes + Math.max(knownBytes, ROOMY_GARBAGE_BYTES));
     }
 
     void done(long leftBytes, long tookMs) {
         liveBytes = leftBytes;
         pauseMs = tookMs;
+        collectedPassingBytes = mostPassingBytes;
     }
 }

@@ -104,6 +104,11 @@ final class Heap {
         return comingPauseMs;
     }
 
+    /** See {@link FullGcPolicy#observePassing}. */
+    void observePassing(long bytes) {
+        fullGcPolicy.observePassing(bytes);
+    }
+
     boolean expectsFullCollection() {
         return fullIsNear;
     }

@@ -143,6 +143,7 @@ final class MemoryGuard implements AutoCloseable {
     private void guard(Heap heap) throws InterruptedException {
         List<RunWorkers> all = List.copyOf(runs.keySet());
         all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
+        heap.observePassing(passingBytes());
         heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {
@@ -225,10 +226,13 @@ final class MemoryGuard implements AutoCloseable {
     private long lastingBytes(Heap heap) {
         BlockPool.dropShared();
         long liveBytes = heap.liveBytes();
-        long passingBytes = runs.values().stream()
+        return liveBytes - Math.min(passingBytes(), heap.maxBytes() / EXCUSED_DIVISOR);
+    }
+
+    private long passingBytes() {
+        return runs.values().stream()
                 .mapToLong(ward -> ward.passingBytes().getAsLong())
                 .sum();
-        return liveBytes - Math.min(passingBytes, heap.maxBytes() / EXCUSED_DIVISOR);
     }
 
     private static boolean isClear(long growthBytes, Heap heap) {
