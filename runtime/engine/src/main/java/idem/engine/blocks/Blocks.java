@@ -45,9 +45,6 @@ public final class Blocks {
 
     private static final int NO_OFFSET = -1;
 
-    private static final int CACHE_LINE_WORDS = 16;
-    private static final int MOST_WORDS_PREFETCHED = 1024;
-
     private final Mentions mentions = new Mentions();
 
     /** By size class: the first page that has room, or 0. */
@@ -64,10 +61,6 @@ public final class Blocks {
     private int firstSpareNumber;
 
     private long heldWords;
-
-    /** It only keeps the JIT from leaving {@link #prefetch} out. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchedSum;
 
     /** Returns an empty block with room for at least so many words of entries. */
     public long allocate(int entryWords) {
@@ -122,16 +115,6 @@ public final class Blocks {
     /** Returns the array that a block lies in, from the offset {@code (int) block}. */
     public int[] array(long block) {
         return pages[pageOf(block)];
-    }
-
-    /** Reads the start of so many words of a block's array, which are about to be written. The processor overlaps these misses. */
-    public void prefetch(long block, int from, int count) {
-        int[] words = array(block);
-        int sum = 0;
-        for (int at = from, to = from + Math.min(count, MOST_WORDS_PREFETCHED); at < to; at += CACHE_LINE_WORDS) {
-            sum += words[at];
-        }
-        prefetchedSum = sum;
     }
 
     public static int pageOf(long block) {

@@ -28,9 +28,6 @@ final class BatchWriter {
     static final int REPLIES = 1;
     static final int LONE_MARK = 2;
 
-    /** So many stay in the nearest cache. The processor fetches ahead of a longer segment by itself. */
-    private static final int MOST_WORDS_PREFETCHED = 1024;
-
     private final ByteWriter out;
     private final boolean packed;
     private @Nullable CellWriter cells;
@@ -58,7 +55,6 @@ final class BatchWriter {
         int from = Blocks.first(block);
         int to = from + blocks.used(block);
         int positions = Entry.positionsBetween(words, from, to);
-        out.prefetch(Integer.BYTES * Math.min(to - from, MOST_WORDS_PREFETCHED));
         out.putSigned(outbox.sender);
         out.putSigned(outbox.receiver());
         out.putUnsigned(outbox.replies ? REPLIES : REQUESTS);

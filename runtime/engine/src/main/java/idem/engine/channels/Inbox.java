@@ -399,7 +399,6 @@ public final class Inbox extends BlockQueue {
             in.seek(in.position() + packedBytes);
         } else {
             int first = extend(length);
-            blocks.prefetch(tail, first, length);
             EntryCodec.unpack(in, blocks.array(tail), first, first + length);
         }
     }

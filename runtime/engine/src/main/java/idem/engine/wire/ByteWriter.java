@@ -10,7 +10,6 @@ public abstract class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     protected static final byte[] NO_BYTES = {};
-    private static final int CACHE_LINE_BYTES = 64;
 
     protected byte[] bytes = NO_BYTES;
 
@@ -19,24 +18,11 @@ public abstract class ByteWriter {
 
     protected int end;
 
-    /** It only keeps the JIT from leaving {@link #prefetch} out. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchedSum;
-
     /** Makes room for {@code more} bytes after {@code end}. It may move the message to another array. */
     protected abstract void makeRoom(int more);
 
     public final int size() {
         return end - start;
-    }
-
-    /** Reads where the next so many bytes will go. The processor overlaps these misses, but only a few of the stores'. */
-    public final void prefetch(int count) {
-        int sum = 0;
-        for (int at = end, to = end + Math.min(count, bytes.length - end); at < to; at += CACHE_LINE_BYTES) {
-            sum += bytes[at];
-        }
-        prefetchedSum = sum;
     }
 
     /** Writes seven bits a byte, lowest first, with the top bit set on all but the last. */
