@@ -26,10 +26,10 @@ public final class NodeJvm {
 
     private static final int LEAST_YOUNG_MIB = 192;
 
-    /** But each young collection looks at every 64 KiB of the old generation, so a large heap must have them less often. */
-    private static final int HEAP_PER_YOUNG = 8;
+    /** But each collection holds up the other nodes too, and takes longer in a large heap. See journal/the-whole-process.md. */
+    private static final int HEAP_PER_YOUNG = 5;
 
-    private static final int MOST_YOUNG_MIB_PER_CORE = 256;
+    private static final int MOST_YOUNG_MIB_PER_CORE = 512;
 
     /** What a node with one core touches as it starts, if it has its machine to itself, and if it is one of several. */
     private static final int OWN_TOUCHED_MIB = 1792;
@@ -193,8 +193,10 @@ public final class NodeJvm {
             // On a new machine, most of a long pause goes on touching memory for the first time.
             options.add("-XX:+AlwaysPreTouch");
         }
-        // What survives twice is state, or an array that will be used again.
-        options.add("-XX:MaxTenuringThreshold=2");
+        // What survives for longer is state, or an array that will be used again. One core's collections are closer together.
+        options.add("-XX:MaxTenuringThreshold=" + (cores == 1 ? 2 : 1));
+        // Or the survivors of a young generation that grows could take two thirds of it.
+        options.add("-XX:MinSurvivorRatio=8");
         return options;
     }
 
@@ -209,7 +211,7 @@ public final class NodeJvm {
 
     /**
      * A node that shares its machine touches no memory beforehand, and a light program would spend more on touching a large young
-     * generation than on collecting a small one. So that grows only while collections take over a twentieth of the time.
+     * generation than on collecting a small one. So that grows only while collections take over a hundredth of the time.
      */
     private static List<String> sharedHeap(int heapMiB, int cores, boolean ownMachine) {
         int leastYoungMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
@@ -219,7 +221,7 @@ public final class NodeJvm {
                 "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
                 "-XX:NewSize=" + (grows ? leastYoungMiB : mostYoungMiB) + "m",
                 "-XX:MaxNewSize=" + mostYoungMiB + "m",
-                grows ? "-XX:GCTimeRatio=19" : "-XX:-UseAdaptiveSizePolicy");
+                grows ? "-XX:GCTimeRatio=99" : "-XX:-UseAdaptiveSizePolicy");
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */

@@ -16,11 +16,11 @@ class NodeJvmTest {
     @Test
     void onlyALocalNodeWithALargeHeapLetsItsYoungGenerationGrow() {
         assertThat(NodeJvm.options(16_384, 8, false, List.of()))
-                .contains("-XX:NewSize=512m", "-XX:MaxNewSize=2048m")
+                .contains("-XX:NewSize=512m", "-XX:MaxNewSize=3276m")
                 .doesNotContain("-XX:-UseAdaptiveSizePolicy");
         assertThat(NodeJvm.options(16_384, 8, true, List.of()))
-                .contains("-XX:NewSize=2048m", "-XX:-UseAdaptiveSizePolicy");
-        assertThat(NodeJvm.options(2048, 4, false, List.of()))
+                .contains("-XX:NewSize=3276m", "-XX:-UseAdaptiveSizePolicy");
+        assertThat(NodeJvm.options(1280, 4, false, List.of()))
                 .contains("-XX:NewSize=256m", "-XX:-UseAdaptiveSizePolicy");
     }
 
