@@ -193,7 +193,8 @@ public final class NodeJvm {
             // On a new machine, most of a long pause goes on touching memory for the first time.
             options.add("-XX:+AlwaysPreTouch");
         }
-        // What survives for longer is state, or an array that will be used again. One core's collections are closer together.
+        // What survives for longer is state, or an array that will be used again. One core's collections are closer
+        // together.
         options.add("-XX:MaxTenuringThreshold=" + (cores == 1 ? 2 : 1));
         // Or the survivors of a young generation that grows could take two thirds of it.
         options.add("-XX:MinSurvivorRatio=8");
