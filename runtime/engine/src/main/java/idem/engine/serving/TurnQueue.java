@@ -3,7 +3,6 @@ package idem.engine.serving;
 import idem.engine.channels.Inbox;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
-import idem.engine.snapshot.GraphPrefetcher;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,6 @@ final class TurnQueue {
     /** The future that the requests of such a turn last carried, in the latest slice. */
     private @Nullable FutureName latestPhase;
 
-    private final GraphPrefetcher graphs = new GraphPrefetcher(ObjectHeap::isExternal);
     private int untilPrefetch;
 
     /** Keeps the JIT from leaving the reads of {@link #prefetch} out. */
@@ -149,13 +147,6 @@ final class TurnQueue {
             sum += object.suspended == null ? 0 : object.suspended.method();
         }
         prefetched = sum;
-        objects = queue.iterator();
-        for (int left = untilPrefetch; left > 0; left--) {
-            ActiveObject object = objects.next();
-            graphs.add(object.state);
-            graphs.add(object.suspended == null ? null : object.suspended.frames());
-        }
-        graphs.run();
     }
 
     private static @Nullable FutureName earliest(Iterator<ActiveObject> objects, @Nullable FutureName soFar) {
