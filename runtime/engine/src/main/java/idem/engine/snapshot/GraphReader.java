@@ -29,6 +29,7 @@ final class GraphReader {
     private final List<@Nullable Shape> classes = new ArrayList<>();
 
     private final Map<Class<?>, Object[]> enumConstants = new HashMap<>();
+    private final RecentStrings strings = new RecentStrings();
     private final List<Object> met = new ArrayList<>();
 
     /** For each object met, its shape if a body is to follow. */
@@ -72,6 +73,7 @@ final class GraphReader {
     /** Follows {@link GraphWriter#forgetClasses}. */
     void forgetClasses() {
         classes.clear();
+        strings.clear();
         anyConstants = false;
     }
 
@@ -132,7 +134,7 @@ final class GraphReader {
             case REFERENCE_ARRAY -> Array.newInstance(shape.type.componentType(), in.readLength());
             case PRIMITIVE_ARRAY -> readPrimitiveArray(shape.type.componentType());
             case BOX -> shape.readBox(in);
-            case STRING -> in.readString();
+            case STRING -> strings.read(in);
             case ENUM -> readEnum(shape.type);
             case CLASS -> ClassNames.find(in.readString(), statics.loader());
             case LOCALE -> Locales.read(in);
@@ -146,7 +148,12 @@ final class GraphReader {
 
     private Object readPrimitiveArray(Class<?> elementType) {
         Object array = Array.newInstance(elementType, in.readLength());
-        in.readArray(array, ArrayBytes.size(array));
+        long sizeBytes = ArrayBytes.size(array);
+        if (SmallArrays.includes(sizeBytes)) {
+            SmallArrays.read(array, (int) sizeBytes, in);
+        } else {
+            in.readArray(array, sizeBytes);
+        }
         return array;
     }
 

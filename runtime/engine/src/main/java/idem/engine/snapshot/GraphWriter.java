@@ -19,6 +19,8 @@ final class GraphWriter {
     private final StreamWriter out;
     private final IdentityHashMap<Class<?>, ImageClass> classes = new IdentityHashMap<>();
     private final Identities met = new Identities();
+    private final SmallArrays smallArrays = new SmallArrays();
+    private final RecentStrings strings = new RecentStrings();
     /** The numbers of the externals among those. */
     private final BitSet bodiless = new BitSet();
     /** Stands for the class of any shared object. */
@@ -70,12 +72,13 @@ final class GraphWriter {
         bodiless.clear();
     }
 
-    /** Has each class named in full when it is next met. */
+    /** Has each class and string written in full when it is next met. */
     void forgetClasses() {
         if (classesWritten > 0) {
             classes.values().forEach(type -> type.number = -1);
         }
         classesWritten = 0;
+        strings.clear();
         anyConstants = false;
     }
 
@@ -149,7 +152,7 @@ final class GraphWriter {
             case REFERENCE_ARRAY -> out.writeCount(((Object[]) object).length);
             case PRIMITIVE_ARRAY -> writePrimitiveArray(object);
             case BOX -> shape.writePrimitives(object, out);
-            case STRING -> out.writeString((String) object);
+            case STRING -> strings.write((String) object, out);
             case ENUM -> out.writeCount(((Enum<?>) object).ordinal());
             case CLASS -> out.writeString(ClassNames.nameOf((Class<?>) object));
             case LOCALE -> Locales.write((Locale) object, out);
@@ -164,7 +167,12 @@ final class GraphWriter {
 
     private void writePrimitiveArray(Object array) {
         out.writeCount(Array.getLength(array));
-        out.writeArray(array, 0, ArrayBytes.size(array));
+        long sizeBytes = ArrayBytes.size(array);
+        if (SmallArrays.includes(sizeBytes)) {
+            smallArrays.write(array, (int) sizeBytes, out);
+        } else {
+            out.writeArray(array, 0, sizeBytes);
+        }
     }
 
     private void writeConstant(int number) {

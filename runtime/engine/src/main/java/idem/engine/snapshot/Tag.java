@@ -16,7 +16,7 @@ package idem.engine.snapshot;
  * body      = the primitive fields and then the references; or a reference array's elements
  * </pre>
  *
- * An object met before goes by the shorter distance, which an insertion elsewhere is less likely to change. A {@code
+ * {@link SmallArrays} and {@link RecentStrings} have the forms of those heads. An object met before goes by the shorter distance, which an insertion elsewhere is less likely to change. A {@code
  * StableMap}'s body starts with references to its nodes and a null. That numbers them in linked order, which is
  * roughly their order in memory; in the order of their buckets, every step would miss the cache.
  */
