@@ -69,7 +69,8 @@ class PackedGraphTest {
 
     @Test
     void stringsComeBackThoughTheyPushEachOtherOut() {
-        List<String> texts = IntStream.range(0, 200).mapToObj(i -> LONG_TEXT + i).toList();
+        List<String> texts =
+                IntStream.range(0, 200).mapToObj(i -> LONG_TEXT + i).toList();
 
         var _ = bytesAfterRoundTrip(
                 random.ints(5000, 0, texts.size()).<Object>mapToObj(texts::get).toList());

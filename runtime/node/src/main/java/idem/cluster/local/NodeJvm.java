@@ -18,6 +18,9 @@ public final class NodeJvm {
     /** Below this, a node is one of many on its machine, and staying small matters more than pauses do. */
     private static final int ROOMY_HEAP_MIB = 1024;
 
+    private static final int MANY_CORES = 4;
+    private static final int MOST_COMPILER_THREADS = 15;
+
     private static final int COMPRESSED_HEAP_MIB = 31 << 10;
     private static final int FIRST_HEAP_MIB_PER_CORE = 768;
 
@@ -156,6 +159,10 @@ public final class NodeJvm {
         options.addAll(ALWAYS);
         if (cores > 1) {
             options.addAll(SHARED_SNAPSHOTS);
+        }
+        if (cores >= MANY_CORES && heapMiB >= ROOMY_HEAP_MIB) {
+            // Two in three are C2's, so one for each core. Workers get little done while its queue holds their hot code.
+            options.add("-XX:CICompilerCount=" + Math.min(cores * 3 / 2, MOST_COMPILER_THREADS));
         }
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
