@@ -30,6 +30,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
 - [looking-for-faults-of-c2](looking-for-faults-of-c2.md): upstream's reports, a generator of hot methods, and what the rewrites cost.
 - [a-second-opinion](a-second-opinion.md): twins, spot checks, and the replay of one object.
+- [the-reach-of-spot-checks](the-reach-of-spot-checks.md): how many wrong bits 3% can find, and what each way of checking costs.
 - [a-judge-without-c2](a-judge-without-c2.md): how `verify`, `reference` and a whole cluster do without the optimizing compiler.
 - [why-the-optimizing-compiler-stays](why-the-optimizing-compiler-stays.md): what it would cost to do without the compiler that has been wrong.
 
@@ -58,6 +59,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
 - [successors](successors.md): sending changes to another node's memory, and starting it before the verdict; five designs, all built and measured.
 - [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
+- [what-faults-cost-at-scale](what-faults-cost-at-scale.md): the faults of `night` and `million` one by one, and recovering before a verdict while machines keep going.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
@@ -90,6 +92,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
+- [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
@@ -126,6 +129,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
+- [before-and-after-a-run](before-and-after-a-run.md): a time for each stage from the launch to the first result, and from the last result to the exit.
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
@@ -156,6 +160,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [finding-loops](finding-loops.md): how the first plain sums got into vectors with the same bits.
+- [a-node-of-many-cores](a-node-of-many-cores.md): why one node kept only half of its 32 cores busy.
 - [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
@@ -175,6 +180,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-afab6ecf](promises-at-afab6ecf.md): the same after twins, deletion and the archive, with the recoveries and two upgrades.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
+- [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.
 - [renames](renames.md): the classes that took the field's words, with their old names.
 
 ## Bugs

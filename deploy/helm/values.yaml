@@ -1,8 +1,8 @@
-# The image that you built from deploy/Containerfile. Nodes must have the same build, so never move its tag.
+# The image that you built from deploy/Containerfile. A run uses only the nodes of one build, so never move its tag.
 image: ""
 imagePullSecrets: []
 
-# The Secret that holds the folder which `idem cluster init` wrote.
+# The Secret that holds the folder which `idem cluster issue --role node` wrote.
 credentials: idem-cluster
 
 # Set this only for the very first install, and unset it once `idem status` answers. While it is set, servers take an empty

@@ -77,7 +77,8 @@ public final class ProgramSource {
                 path -> !homeOf(path, program.getClassLoader()).equals(home));
     }
 
-    static ProgramSource of(Originals originals) {
+    /** Takes the class files that an earlier check has read. */
+    public static ProgramSource of(Originals originals) {
         return new ProgramSource(
                 originals.entryClass(),
                 Map.copyOf(originals.classFiles())::get,
@@ -119,7 +120,7 @@ public final class ProgramSource {
         return passedCode;
     }
 
-    /** Has a check give {@code listener} each file as the wiring hands it to an object, though the rest may yet be refused. It must not block. */
+    /** Has a check give {@code listener} each file as soon as it is likely that a cluster must keep it, though the rest may yet be refused. It must not block. */
     public void whenFileIsKept(Consumer<RunInput> listener) {
         keptFileListener = listener;
     }

@@ -1,10 +1,12 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.VoterDisk;
+import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.engine.host.RunHost;
@@ -37,6 +39,12 @@ public interface Machine {
 
     ResultIndex index();
 
+    /** Returns the file of the disk's {@link idem.cluster.access.ChangeLog}. */
+    RecordLog changes();
+
+    /** Reads a clock that may be set back and forth, so its times are only ever shown. */
+    long wallClockMs();
+
     /** Returns the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none. */
     long history();
 
@@ -59,6 +67,9 @@ public interface Machine {
 
     /** Does the {@link idem.engine.plan.SecondCheck}, without blocking. */
     CompletableFuture<Optional<String>> check(byte[] plan, byte[] originals);
+
+    /** Wires a program anew, without blocking. Cancelling the future ends that. */
+    CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs);
 
     Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs);
 
