@@ -30,7 +30,7 @@ The client adds 16 to `flood`. The run of `million-short` was stopped after 190 
 Local nodes have no TLS, and nothing spins. The spot checks' processes took about a core-second each in the quarter.
 
 **The generated loops are near their floor.** We read C2's code for them. Serving a request takes about 100 instructions, but the history's four folds and its store are a chain of about 29 cycles, which the receipt fixes.
-A policy's claim takes about 150, of which the stub has 35. So the first two rows can't fall by much, and they alone are 158 of the 310 core-seconds that `flood` is allowed on eight nodes.
+A policy's claim takes about 150, of which the stub has 35. So the first two rows can't fall by much, and they alone are 141 of the 310 core-seconds that `flood` is allowed on eight nodes.
 
 **The clock waits for pauses and for the start.** `flood`'s first result came after 5 s, and the next 120 periods lost about 2.5 s to cold code. From then on 68% of the cores were busy.
 Only two periods are open at once, so each node's pause soon stops the others. With 12 GiB touched beforehand and a fixed young generation of 4, pauses fell from 5.2 s to 1.2, and 75% were busy. No hub's thread bounds it:

@@ -161,7 +161,8 @@ public final class NodeJvm {
             options.addAll(SHARED_SNAPSHOTS);
         }
         if (cores >= MANY_CORES && heapMiB >= ROOMY_HEAP_MIB) {
-            // Two in three are C2's, so one for each core. Workers get little done while its queue holds their hot code.
+            // Two in three are C2's, so one for each core. Workers get little done while its queue holds their hot
+            // code.
             options.add("-XX:CICompilerCount=" + Math.min(cores * 3 / 2, MOST_COMPILER_THREADS));
         }
         options.add("-Xmx" + heapMiB + "m");
