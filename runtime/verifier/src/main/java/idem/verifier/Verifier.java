@@ -159,7 +159,8 @@ public final class Verifier {
                 traced,
                 new WiringRun.Listener(
                         confinement::noteProgress,
-                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
+                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()),
+                confinement::newHelper);
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
@@ -182,9 +183,7 @@ public final class Verifier {
                     node.state(),
                     node.statics(),
                     senders.of(objects.size()),
-                    node.publishers().stream()
-                            .flatMap(publisher -> publisher.patterns().stream())
-                            .toList()));
+                    patternsOf(node)));
         }
         confinement.enter("making the code suspendable");
         return new CheckedProgram(
@@ -198,6 +197,14 @@ public final class Verifier {
                 code.warnings(),
                 source.originals(),
                 input);
+    }
+
+    private static List<String> patternsOf(Node node) {
+        return node.publishers().isEmpty()
+                ? List.of()
+                : node.publishers().stream()
+                        .flatMap(publisher -> publisher.patterns().stream())
+                        .toList();
     }
 
     private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {
