@@ -41,7 +41,7 @@ books' own code was 8% of the critical path, and waiting for a core 36%.
 | --- | --- |
 | **A stub's slow path is one call,** so a stub with a future fits in its caller. Polls test one boolean less, and the JIT's thresholds name classes without wildcards. | `flood`: the regions from 32 and 31 core-seconds to 24. Matching wildcards had taken about 1% of the quarter. |
 | **Threads share the spare pages of queues** (`BlockPool`). One takes a wave in and another serves it, so two fifths of the pages were dropped, made again and promoted. **Logs that grow don't count as garbage** (`FullGcPolicy`). | The sixteenth, with both: young collections from 258 to 212, and full ones from 9 to 4. |
-| **A young generation of up to a fifth of the heap,** whose survivors take an eighth each at most, and promotion after one collection | The sixteenth: 212 young collections to 74, and the collector outside page faults from 4.4 core-seconds to 1.7. |
+| **A young generation of up to a fifth of the heap,** whose survivors take an eighth each at most, and promotion after one collection | The sixteenth: 212 young collections to 74, and the collector outside page faults from 4.4 core-seconds to 1.7. That run, and those of `flood` below, also grew it more readily, which [lost](#what-lost). |
 | **A thread of C2's for each core.** A region's loop was seen to run in the interpreter for 0.7 s after a trap. | Not alone: the runs without it were spoilt. With it and the three above, `flood`'s first 40 periods took 2.3 to 2.6 s, against 2.9 to 3.3. |
 | **Small arrays in checkpoints** lose their trailing zeros, and ints in order are stored as differences (`SmallArrays`). A frame names its method once for each image (`RecentStrings`). | Those arrays: 257 MB to 136 in the sixteenth, of about 1,030 in all; 96 to 44 in the quarter, of about 380. Taking the checkpoints was no quicker. |
 
@@ -53,6 +53,7 @@ books' own code was 8% of the critical path, and waiting for a core 36%.
 | Policies in their books' shards, on two nodes | The quarter: 82 against 70. |
 | The JVM's usual thresholds for C2 | The quarter on one node: C2 from 4.2 to 8.7, and the workers from 32 to 29. |
 | Higher thresholds for C1 | The quarter: C1 from 4.8 to 3.8, and the workers from 39 to 43. |
+| Growing a local node's young generation once collections take a hundredth of the time, and not a twentieth (`dbba1b63`) | The quarter: 23 young collections against 51, but longer pauses in all. `rally` took 5.3 to 7.1 s against 5.0 to 6.4, since it touched more fresh memory. |
 | Half as many shards for the books | `flood`: 22.2 s and 454 core-seconds, where the runs before it took 20.5 and 21.4 s, and 447 and 455. |
 | A thirty-second of the room for running ahead | That was the run of 21.4 s and 455, so it gained nothing clear. |
 
@@ -61,4 +62,5 @@ books' own code was 8% of the critical path, and waiting for a core 36%.
   We suspect that loads are measured while the nodes still compile.
 - **The start.** The nodes' cores idle for the first 2.5 s, and then compile while they work. With `idem cluster train`, the first result came 0.5 s sooner.
 - **Fewer checkpoints.** With their copies they are about a fifth of `million-short`, and the logs' room sets how many there are.
+- **An idle policy's period** takes about 0.4 µs of turns, marks and batches, with 100,000 policies on two nodes. The target is 0.2.
 - **`transpose`.** In three rounds of it, hashing chunks was 10 of the workers' 26 core-seconds, and the disks' threads took 23.

@@ -220,7 +220,7 @@ public final class NodeJvm {
 
     /**
      * A node that shares its machine touches no memory beforehand, and a light program would spend more on touching a large young
-     * generation than on collecting a small one. So that grows only while collections take over a hundredth of the time.
+     * generation than on collecting a small one. So that grows only while collections take over a twentieth of the time.
      */
     private static List<String> sharedHeap(int heapMiB, int cores, boolean ownMachine) {
         int leastYoungMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
@@ -230,7 +230,7 @@ public final class NodeJvm {
                 "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
                 "-XX:NewSize=" + (grows ? leastYoungMiB : mostYoungMiB) + "m",
                 "-XX:MaxNewSize=" + mostYoungMiB + "m",
-                grows ? "-XX:GCTimeRatio=99" : "-XX:-UseAdaptiveSizePolicy");
+                grows ? "-XX:GCTimeRatio=19" : "-XX:-UseAdaptiveSizePolicy");
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */
