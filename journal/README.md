@@ -122,6 +122,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [compiling-before-the-run](compiling-before-the-run.md): why the warm-up's code did not last, and what makes it.
 - [night-on-600](night-on-600.md): the main job at its full size, and what its path waits for there.
 - [million-on-64](million-on-64.md): a million policies on separate machines.
+- [what-million-waits-for](what-million-waits-for.md): checkpoints and claims that crowded the links, and where bytes now go.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.

@@ -139,6 +139,7 @@ final class CheckpointScheduler {
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
+                && nowNs - restingSinceNs >= Long.getLong("idem.x.rest", 0) * 1_000_000_000
                 && nowNs - committedCallNs >= budget.leastIntervalNs(nowNs)
                 && (replayIsVeryLong || nowNs - restingSinceNs >= restWithHubsNs)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)

@@ -47,7 +47,7 @@ public final class Links {
     /** The peers that owe this shard an ack, or are owed one. */
     private final BitSet timed = new BitSet();
 
-    private final TrafficCounter urgentBatches = new TrafficCounter();
+    private final TrafficCounter traffic = new TrafficCounter();
     private List<Owner> owners;
     private int checkpointed;
     private long logBytes;
@@ -95,7 +95,7 @@ public final class Links {
 
     /** Returns the traffic of the {@code elapsedNs} since the last call. */
     public Traffic takeTraffic(long elapsedNs) {
-        return urgentBatches.take(elapsedNs, peer -> nodeOf(peer) != nodeOf(shard));
+        return traffic.take(elapsedNs, peer -> nodeOf(peer) != nodeOf(shard));
     }
 
     public int nodeOf(int peer) {
@@ -133,7 +133,7 @@ public final class Links {
     /** Hears of batches that would have been sent, were the receiver on another node. */
     public void countSaved(int receiver, int batches) {
         if (batches > 0) {
-            urgentBatches.count(receiver, batches);
+            traffic.count(receiver, batches);
         }
     }
 
@@ -151,13 +151,14 @@ public final class Links {
     private void send(int receiver, List<FutureName> unsettled, boolean upkeep, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         if (lingerNs == 0) {
-            urgentBatches.count(receiver, 1);
+            traffic.count(receiver, 1);
         }
         OutLink link = to(receiver);
         backlogBytes -= link.backlogBytes();
         int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
         logBytes += bytes;
         sentBytes += bytes;
+        traffic.sent(bytes);
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -210,6 +211,7 @@ public final class Links {
         }
         boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, bodyBytes, checkpointed);
+        traffic.received(next ? bodyBytes : 0);
         updateTimer(peer);
         return next;
     }

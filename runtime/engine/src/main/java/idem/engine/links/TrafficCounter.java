@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
-/** Counts a shard's batches by receiver. */
+/** Counts a shard's batches by receiver, and its bytes. */
 final class TrafficCounter {
     /** Every report carries them, and a shard with more can't be near them all anyway. */
     private static final int MOST_RECEIVERS = 12;
@@ -18,6 +18,17 @@ final class TrafficCounter {
     private Map<Integer, Long> counts = new HashMap<>();
     /** Those of the last stretch in which anything was sent. */
     private Set<Integer> earlierReceivers = Set.of();
+
+    private long sentBytes;
+    private long receivedBytes;
+
+    void sent(int bytes) {
+        sentBytes += bytes;
+    }
+
+    void received(int bytes) {
+        receivedBytes += bytes;
+    }
 
     void count(int receiver, long batches) {
         counts.merge(receiver, batches, Long::sum);
@@ -42,7 +53,11 @@ final class TrafficCounter {
                 listed.stream().mapToInt(receiver -> receiver).toArray(),
                 listed.stream().mapToLong(counts::get).map(rate).toArray(),
                 rate.applyAsLong(others.getOrDefault(true, 0L)),
-                rate.applyAsLong(others.getOrDefault(false, 0L)));
+                rate.applyAsLong(others.getOrDefault(false, 0L)),
+                rate.applyAsLong(sentBytes),
+                rate.applyAsLong(receivedBytes));
+        sentBytes = 0;
+        receivedBytes = 0;
         if (!counts.isEmpty()) {
             earlierReceivers = counts.keySet();
             counts = new HashMap<>();

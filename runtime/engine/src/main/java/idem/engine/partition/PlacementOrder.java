@@ -40,7 +40,7 @@ public record PlacementOrder(
         return new PlacementOrder(shards, weights, firstHub, colocated, hubs);
     }
 
-    static PlacementOrder of(Roles roles, LocalityOrder walk, int[] shardOf, int shards) {
+    static PlacementOrder of(Roles roles, LocalityOrder walk, int[] shardOf, int shards, int nodes) {
         Role[] roleOf = new Role[shards];
         double[] placeSums = new double[shards];
         int[] feeders = new int[shards];
@@ -80,7 +80,10 @@ public record PlacementOrder(
         double centralRoom = CENTRAL_ROOM * (double) workerShards / Math.max(1, central.length);
         // Among few shards, room that was rounded up from nothing would push a whole shard onto another node.
         int centralWeight = centralRoom < 1 ? 0 : (int) Math.round(centralRoom);
-        int[] line = IntStream.concat(IntStream.of(central), IntStream.of(fed)).toArray();
+        boolean shareNodes = central.length > 0 && centralWeight > 0 && 2L * centralWeight * nodes < workerShards;
+        int[] line = shareNodes
+                ? interleave(central, fed)
+                : IntStream.concat(IntStream.of(central), IntStream.of(fed)).toArray();
         int[] weights = IntStream.of(line)
                 .map(shard -> switch (roleOf[shard]) {
                     case WORKER -> 1;
@@ -89,5 +92,13 @@ public record PlacementOrder(
                 })
                 .toArray();
         return new PlacementOrder(line, weights, firstHub);
+    }
+
+    private static int[] interleave(int[] few, int[] many) {
+        return IntStream.range(0, few.length)
+                .flatMap(i -> IntStream.concat(
+                        IntStream.of(few[i]),
+                        Arrays.stream(many, i * many.length / few.length, (i + 1) * many.length / few.length)))
+                .toArray();
     }
 }

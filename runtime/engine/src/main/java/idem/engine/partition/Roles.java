@@ -48,7 +48,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         }
 
         int mostShards(int workerShards) {
-            return Math.ceilDiv(workerShards, workerShardsEach);
+            return Math.ceilDiv(workerShards, this == DISPATCHER ? Integer.getInteger("idem.x.disp", 8) : workerShardsEach);
         }
     }
 
@@ -75,8 +75,15 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
 
         long manySenders = Math.max(LEAST_DEGREE, TIMES_USUAL_DEGREE * graph.edges() / graph.size());
         long manyReceivers = Math.max(manySenders, (long) SHARDS_FED * graph.size() / shards);
+        int[] feeders = new int[graph.size()];
+        IntStream.of(merges).filter(merge -> merge >= 0).forEach(merge -> feeders[merge]++);
+        IntPredicate fitsWithFeeders =
+                object -> 2 * feeders[object] > graph.fanIn(object) && feeders[object] <= graph.size() / shards;
         markIfRare(
-                roles, Role.HUB, object -> graph.fanIn(object) >= manySenders || graph.fanOut(object) >= manyReceivers);
+                roles,
+                Role.HUB,
+                object -> (graph.fanIn(object) >= manySenders && !fitsWithFeeders.test(object))
+                        || graph.fanOut(object) >= manyReceivers);
         return new Roles(roles, merges, parents);
     }
 
@@ -93,7 +100,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 })
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
-        if (2 * feeders < graph.size() || feeders >= (long) REFERENCES_IN_BULK * nodes * nodes) {
+        if (2 * feeders < graph.size() || (feeders >= (long) REFERENCES_IN_BULK * nodes * nodes && nodes < Integer.getInteger("idem.x.wide", 16))) {
             Arrays.fill(merges, -1);
         }
         return merges;

@@ -54,6 +54,7 @@ final class Assignment {
     private final double[] work;
     private final double[] heaviest;
     private final long[] bytes;
+    private final Bandwidth[] bandwidths;
     /** By node: the batches a second that each of its shards can be expected to exchange with the others by chance. */
     private final double[] looseRate;
 
@@ -73,6 +74,8 @@ final class Assignment {
         work = new double[forecast.nodes().size()];
         heaviest = new double[work.length];
         bytes = new long[work.length];
+        bandwidths = new Bandwidth[work.length];
+        Arrays.fill(bandwidths, Bandwidth.NONE);
         looseRate = new double[work.length];
         forecast.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
         forecast.shards().forEach(_ -> edges.add(new ArrayList<>()));
@@ -110,6 +113,16 @@ final class Assignment {
         return (work[node] + moreWork) * means.slowness() / means.cores();
     }
 
+    /**
+     * Says how busy a node is with what a shard needs: its cores, and each direction of its link, weighed by the shard's need of each. To
+     * choose the least keeps the sum of the squares of all those loads lowest.
+     */
+    double contention(int node, PlacementProblem.Shard needs) {
+        // A hub sets the pace, so it needs a fast node more than an idle one.
+        return needs.work() * share(node, needs.hub() ? needs.work() : 0)
+                + needs.bandwidth().overlap(bandwidths[node]) / forecast.nodes().get(node).cores();
+    }
+
     double pressure(int node) {
         return pressure(node, 0, heaviest[node]);
     }
@@ -143,6 +156,7 @@ final class Assignment {
         work[node] += forecast.shards().get(shard).work();
         heaviest[node] = Math.max(heaviest[node], forecast.shards().get(shard).cores());
         bytes[node] += forecast.shards().get(shard).bytes();
+        bandwidths[node] = bandwidths[node].plus(forecast.shards().get(shard).bandwidth());
     }
 
     /** Moves every shard to the node that has most of the work. Says whether they fit there, and would be worth weighing. */

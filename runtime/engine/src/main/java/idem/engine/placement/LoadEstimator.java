@@ -64,6 +64,7 @@ final class LoadEstimator {
         double busyNs;
         double steps;
         double progress;
+        Bandwidth carried = Bandwidth.NONE;
 
         double weight() {
             return progress == 0 ? 1 : Math.max(LEAST_WEIGHT, busyNs / progress);
@@ -83,6 +84,12 @@ final class LoadEstimator {
     /** Returns how much of a core of the usual speed a shard needs to keep up. It is never nothing. */
     double coresOf(int shard) {
         return histories[shard].weight() * Math.max(pace, Float.MIN_NORMAL);
+    }
+
+    /** Returns how much of a link a shard needs to keep up. */
+    Bandwidth bandwidthOf(int shard) {
+        History history = histories[shard];
+        return history.progress == 0 || Boolean.getBoolean("idem.x.nobytes") ? Bandwidth.NONE : history.carried.times(pace / history.progress);
     }
 
     /** Returns how many cores the run uses besides, for tasks that may run anywhere. */
@@ -155,6 +162,7 @@ final class LoadEstimator {
 
                 history.busyNs = kept * history.busyNs + (double) load.busyNs() / blamed;
                 history.steps = kept * history.steps + (double) load.steps();
+                history.carried = history.carried.times(kept).plus(load.traffic().bandwidth().times((double) load.elapsedNs()));
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
             }
         }

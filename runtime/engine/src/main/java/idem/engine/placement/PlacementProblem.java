@@ -27,12 +27,13 @@ record PlacementProblem(
      *
      * @param node the position in {@link #nodes} of the one that has it, or {@link #NOWHERE}
      * @param cores how much it needs of a core of the usual speed
+     * @param bandwidth what it would need on a node that had none of its senders and receivers
      * @param stallSeconds how long it would stand still if it moved
      */
-    record Shard(int node, double cores, boolean hub, long bytes, Traffic traffic, double stallSeconds) {
+    record Shard(int node, double cores, boolean hub, long bytes, Traffic traffic, Bandwidth bandwidth, double stallSeconds) {
         /** Describes one of which only its work is known. */
         Shard(int node, double cores, boolean hub) {
-            this(node, cores, hub, 0, Traffic.NONE, 0);
+            this(node, cores, hub, 0, Traffic.NONE, Bandwidth.NONE, 0);
         }
 
         /** A hub's work comes on top of the others' in every round of the program, so it is given room for twice as much. */
@@ -54,6 +55,7 @@ record PlacementProblem(
                         shard.hub,
                         shard.bytes,
                         shard.traffic,
+                        shard.bandwidth,
                         shard.stallSeconds))
                 .toList();
         return new PlacementProblem(nodes, spared, lendableCores, 0, waitSeconds);

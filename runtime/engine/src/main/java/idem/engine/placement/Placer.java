@@ -123,8 +123,6 @@ final class Placer {
                 / cores;
         for (int shard : homeless) {
             PlacementProblem.Shard needs = forecast.shards().get(shard);
-            // A hub sets the pace, so it needs a fast node more than an idle one.
-            double pace = needs.hub() ? needs.work() : 0;
             int best = 0;
             int bestFlaws = Integer.MAX_VALUE;
             for (int node = 0; node < quotas.length; node++) {
@@ -138,7 +136,7 @@ final class Placer {
                         + (overloaded ? OVERLOADED : 0)
                         + objections.applyAsInt(shard, node);
                 if (flaws < bestFlaws
-                        || (flaws == bestFlaws && assignment.share(node, pace) < assignment.share(best, pace))) {
+                        || (flaws == bestFlaws && assignment.contention(node, needs) < assignment.contention(best, needs))) {
                     best = node;
                     bestFlaws = flaws;
                 }

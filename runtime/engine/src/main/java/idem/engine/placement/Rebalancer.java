@@ -379,6 +379,7 @@ public final class Rebalancer {
                     shard >= line.firstHub(),
                     stateBytes[shard],
                     traffic[shard],
+                    loads.bandwidthOf(shard),
                     dedication.covers(shard) ? Double.POSITIVE_INFINITY : stallSeconds[shard]));
             heldBytes.merge(owners[shard], stateBytes[shard] - waitingBytes[shard], Long::sum);
         }

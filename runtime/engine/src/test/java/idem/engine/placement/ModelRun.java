@@ -133,8 +133,8 @@ final class ModelRun {
                     long batches = (long) (rounds * Traffic.SECONDS);
                     boolean crosses = owners[next[0]] != owners[shard];
                     var traffic = byChance
-                            ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches)
-                            : new Traffic(next, new long[] {batches}, 0, 0);
+                            ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches, 0, 0)
+                            : new Traffic(next, new long[] {batches}, 0, 0, 0, 0);
                     loads.add(new ShardLoad(
                                     shard,
                                     SECOND,

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk, served to the cluster, and the node's way to everyone else's. It is thread-safe, and never blocks. */
@@ -42,6 +43,9 @@ public final class BlobStore implements AutoCloseable {
     private final AsyncSemaphore checkpointTurns = new AsyncSemaphore(CHECKPOINTS_AT_ONCE);
     private final Map<Long, RunBlobs> runs = new ConcurrentHashMap<>();
     private final Map<Operation<BlobRef>, String> shortages = new ConcurrentHashMap<>();
+
+    /** It belongs to the store's loop. */
+    private int layersPut;
 
     /** Starts answering for disk {@code id}, whose volume it closes in the end. */
     public BlobStore(
@@ -119,7 +123,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** A run that has begun outlasts full disks. */
     private Put put(Operation<BlobRef> put, Content content) {
-        return new Put(put, disks, content, this::neighbours, why -> {
+        return new Put(put, disks, content, candidatesFor(content), why -> {
             log.report("a run is waiting: " + why);
             shortages.put(put, why);
             put.atEnd(() -> shortages.remove(put));
@@ -127,8 +131,12 @@ public final class BlobStore implements AutoCloseable {
     }
 
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
-    private List<Disk> neighbours() {
-        return disks.around(id);
+    private Supplier<List<Disk>> candidatesFor(Content content) {
+        if (content.shelf() instanceof RetentionClass.Checkpoint) {
+            int turn = layersPut++;
+            return () -> disks.forCheckpoint(id, turn);
+        }
+        return () -> disks.around(id);
     }
 
     private final class RunBlobs implements Blobs {

@@ -7,6 +7,9 @@ import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +33,12 @@ final class Disks {
     static final Duration LONG_TIMEOUT = Duration.ofSeconds(30);
 
     private static final long SHUN_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The disks that hold one layer. */
+    private static final int COPYSET = 3;
+
+    /** Each of a node's copysets is another chance that a layer goes with the node, and that chance is larger among few disks. */
+    private static final int DISKS_PER_COPYSET = 7;
 
     private record View(List<Disk> liveList, List<Disk> knownList, Set<Integer> live, Map<Integer, Disk> known) {}
 
@@ -73,7 +82,7 @@ final class Disks {
 
     /** Only the loop may call it. */
     UploadWindow uploadWindow(Disk disk) {
-        return uploadWindows.computeIfAbsent(disk.id(), _ -> new UploadWindow(loop, directory.coresOf(disk.id())));
+        return uploadWindows.computeIfAbsent(disk.id(), _ -> new UploadWindow(loop, directory.coresOf(disk.id()) / copysetsOf(disk.id())));
     }
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */
@@ -139,6 +148,27 @@ final class Disks {
     }
 
     /**
+     * As {@link #around}, but each {@code turn} starts at the next of a few copysets. A node of many cores has large checkpoints, and
+     * its run's requests to three holders would wait behind all of them.
+     */
+    List<Disk> forCheckpoint(int own, int turn) {
+        List<Disk> ring = new ArrayList<>(around(own));
+        Comparator<Disk> byFitness = fittestFirst(Optional.ofNullable(find(own)).map(Disk::machine).orElse(""));
+        int fit = (int) ring.stream().takeWhile(disk -> byFitness.compare(disk, ring.getFirst()) == 0).count();
+        int copysets = Math.min(copysetsOf(own), fit / COPYSET);
+        if (copysets > 1) {
+            Collections.rotate(ring.subList(0, copysets * COPYSET), -COPYSET * Math.floorMod(turn, copysets));
+        }
+        return ring;
+    }
+
+    private int copysetsOf(int disk) {
+        return transport.grid().isLarge() || Boolean.getBoolean("idem.x.noscatter")
+                ? 1
+                : Math.clamp(view().liveList.size() / Integer.getInteger("idem.x.per", DISKS_PER_COPYSET), 1, Math.max(1, directory.coresOf(disk)));
+    }
+
+    /**
      * Puts the far side of a node's row, and of its column, first. Nodes that joined one after another are close together
      * in the grid, and are the likeliest to be in one rack.
      */
@@ -151,17 +181,21 @@ final class Disks {
                 .toList();
     }
 
-    /** The shunned, the draining, one machine's and the dedicated come last. Among the rest the favoured come first, in their order. */
+    /** The shunned, the draining, one machine's and the dedicated come last. */
+    private Comparator<Disk> fittestFirst(String avoidedMachine) {
+        Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
+        Grid grid = transport.grid();
+        return Comparator.<Disk, Boolean>comparing(shunned::contains)
+                .thenComparing(disk -> directory.isDraining(disk.id()))
+                .thenComparing(disk -> disk.machine().equals(avoidedMachine))
+                .thenComparing(disk -> grid.isDedicated(disk.address()));
+    }
+
+    /** Among disks that are equally fit, the favoured come first, in their order. */
     private List<Disk> ring(int origin, String avoidedMachine, List<Address> favoured) {
         Map<Address, Integer> ranks = new HashMap<>();
         favoured.forEach(address -> ranks.put(address, ranks.size()));
-        Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
-        Grid grid = transport.grid();
-        return view().liveList.stream()
-                .sorted(Comparator.<Disk, Boolean>comparing(shunned::contains)
-                        .thenComparing(disk -> directory.isDraining(disk.id()))
-                        .thenComparing(disk -> disk.machine().equals(avoidedMachine))
-                        .thenComparing(disk -> grid.isDedicated(disk.address()))
+        return view().liveList.stream().sorted(fittestFirst(avoidedMachine)
                         .thenComparingInt(disk -> ranks.getOrDefault(disk.address(), ranks.size()))
                         .thenComparing(disk -> disk.id() <= origin)
                         .thenComparingInt(Disk::id))

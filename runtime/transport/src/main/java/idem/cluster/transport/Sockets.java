@@ -50,6 +50,8 @@ final class Sockets implements AutoCloseable {
     private static final String CLOSED = "this end is shutting down";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(128 << 10, 512 << 10);
 
+    private static final java.nio.@Nullable ByteBuffer CC = System.getProperty("idem.x.cc") == null ? null : java.nio.ByteBuffer.wrap(java.util.Arrays.copyOf(System.getProperty("idem.x.cc").getBytes(java.nio.charset.StandardCharsets.UTF_8), 8));
+    private static final ChannelOption<java.nio.ByteBuffer> CONGESTION = new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 8);
     private final boolean epoll = Epoll.isAvailable();
     private final @Nullable SslContext accepting;
     private final @Nullable SslContext dialling;
@@ -80,6 +82,7 @@ final class Sockets implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(CONGESTION, CC == null ? null : CC.duplicate())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer(accepting, connections))
                 .bind(local)
@@ -96,6 +99,7 @@ final class Sockets implements AutoCloseable {
                 .group(loop)
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
+                .option(CONGESTION, CC == null ? null : CC.duplicate())
                 .disableResolver()
                 .handler(initializer(dialling, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
