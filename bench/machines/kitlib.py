@@ -1,4 +1,5 @@
 """What the scripts in this folder share."""
+import gzip
 import json
 import re
 import subprocess
@@ -8,6 +9,8 @@ from pathlib import Path
 from typing import Any
 
 KIT = Path(__file__).resolve().parent.parent.parent
+FAULT_GAP_S = 10
+FAULTS = ["lost disk", "pause", "leader killed", "cut", "publisher killed", "reset"]
 
 
 def java() -> str:
@@ -29,8 +32,13 @@ def append(path: Path, **fields: object) -> None:
         file.write(json.dumps({"time": time.time(), **fields}) + "\n")
 
 
+def text_of(path: Path) -> str:
+    data = path.read_bytes()
+    return (gzip.decompress(data) if path.suffix == ".gz" else data).decode(errors="replace")
+
+
 def records(path: Path) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")] if path.exists() else []
+    return [json.loads(line) for line in text_of(path).splitlines() if line.endswith("}")] if path.exists() else []
 
 
 def usage_between(samples: list[dict[str, Any]], start: float, end: float) -> Counter[str]:

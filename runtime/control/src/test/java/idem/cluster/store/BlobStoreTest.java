@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -60,6 +62,23 @@ class BlobStoreTest {
             assertThat(shelves.disksWith(blob)).hasSizeGreaterThanOrEqualTo(2);
             assertThat(shelves.store(1).forRun(1).get(blob).get()).isEqualTo(bytes(size));
         }
+    }
+
+    @Test
+    void aNodeOfManyCoresTakesTurnsAmongAFewCopysetsAndSparesADrainingDisk() throws Exception {
+        Blobs blobs = start(Shelves.machines(15));
+        shelves.draining.add(4);
+        assertThat(holdersOfSixLayers(blobs)).containsOnly(Set.of(1, 2, 3));
+
+        shelves.cores = 8;
+
+        assertThat(holdersOfSixLayers(blobs)).containsOnly(Set.of(1, 2, 3), Set.of(5, 6, 7));
+    }
+
+    private static List<Set<Integer>> holdersOfSixLayers(Blobs blobs) {
+        return IntStream.range(0, 6)
+                .mapToObj(size -> Set.copyOf(blobs.putCheckpoint(1, bytes(size)).join().holders()))
+                .toList();
     }
 
     @Test

@@ -46,6 +46,7 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
     final Map<Integer, Long> capacities = new ConcurrentHashMap<>();
     volatile Disposal disposal = Disposal.USUAL;
+    volatile int cores = 1;
     final Transport client;
     final ThreadLoop loop = ThreadLoop.named("stores");
 
@@ -210,6 +211,11 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     @Override
     public List<Disk> known() {
         return disks.stream().filter(disk -> !isRetired(disk.id())).toList();
+    }
+
+    @Override
+    public int coresOf(int disk) {
+        return cores;
     }
 
     @Override

@@ -74,7 +74,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
         int length = walk.order().length;
         long share = (weightBefore[length] - weightBefore[start]) / shardsLeft;
         long fair = weightBefore[start] + share;
-        long slack = share / Integer.getInteger("idem.x.slack", SLACK_DIVISOR);
+        long slack = share / SLACK_DIVISOR;
         int best = start + 1;
         int bestDepth = Integer.MAX_VALUE;
         long bestMiss = Long.MAX_VALUE;

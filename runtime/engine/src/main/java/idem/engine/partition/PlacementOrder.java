@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * The shards that should start near each other, in an order to be cut into one stretch for each node. The central ones
- * come first. Then come the workers that feed merges, with each merge's shard in the midst of its own.
+ * come first, or are spread along it. Then come the workers that feed merges, with each merge's shard in the midst of its own.
  *
  * @param weights along the line: the room that each shard should have, in shards of workers
  * @param firstHub shards from this number on hold hubs, whether or not they are in the line
@@ -80,8 +80,9 @@ public record PlacementOrder(
         double centralRoom = CENTRAL_ROOM * (double) workerShards / Math.max(1, central.length);
         // Among few shards, room that was rounded up from nothing would push a whole shard onto another node.
         int centralWeight = centralRoom < 1 ? 0 : (int) Math.round(centralRoom);
-        boolean shareNodes = central.length > 0 && centralWeight > 0 && 2L * centralWeight * nodes < workerShards;
-        int[] line = shareNodes
+        // Central shards send to most of the run, so a node that had room for several would lack the link for them.
+        boolean wouldCrowd = central.length > 0 && centralWeight > 0 && 2L * centralWeight * nodes < workerShards;
+        int[] line = wouldCrowd
                 ? interleave(central, fed)
                 : IntStream.concat(IntStream.of(central), IntStream.of(fed)).toArray();
         int[] weights = IntStream.of(line)

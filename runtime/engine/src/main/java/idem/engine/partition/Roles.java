@@ -14,8 +14,9 @@ import java.util.stream.IntStream;
  * central --> dispatcher --/--> worker --> hub --> central
  * </pre>
  *
- * That holds where most objects feed merges, and nodes are so many that each would send a little to many others. Otherwise
- * objects stay with their only sender, which keeps requests from queueing on two nodes.
+ * That holds where most objects feed merges, unless a few nodes would exchange them all in bulk. Otherwise objects stay with
+ * their only sender, which keeps requests from queueing on two nodes. Where many nodes exchange them in bulk, their links set
+ * the pace. A merge then shares its senders' shard if it fits, so that no recovery can part them.
  *
  * @param merges by object: the merge that it feeds and stays with, or -1
  * @param parents by object: that merge, or else its only sender, or -1
@@ -27,6 +28,9 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
 
     /** Two nodes with this many references between them fill large packets, wherever the graph is cut. */
     private static final int REFERENCES_IN_BULK = 32;
+
+    /** Among so many, some node's link is slow in every round, and a merge with senders on all of them waits for it. */
+    private static final int MANY_NODES = 16;
 
     /** A test that more than one object in this many pass has found the graph's ordinary workers, not its hubs. */
     private static final int RARITY = 16;
@@ -77,8 +81,9 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         long manyReceivers = Math.max(manySenders, (long) SHARDS_FED * graph.size() / shards);
         int[] feeders = new int[graph.size()];
         IntStream.of(merges).filter(merge -> merge >= 0).forEach(merge -> feeders[merge]++);
+        int mostFitting = isInBulk(IntStream.of(feeders).sum(), nodes) ? graph.size() / shards : 0;
         IntPredicate fitsWithFeeders =
-                object -> 2 * feeders[object] > graph.fanIn(object) && feeders[object] <= graph.size() / shards;
+                object -> 2 * feeders[object] > graph.fanIn(object) && feeders[object] <= mostFitting;
         markIfRare(
                 roles,
                 Role.HUB,
@@ -100,10 +105,14 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 })
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
-        if (2 * feeders < graph.size() || (feeders >= (long) REFERENCES_IN_BULK * nodes * nodes && nodes < Integer.getInteger("idem.x.wide", 16))) {
+        if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
             Arrays.fill(merges, -1);
         }
         return merges;
+    }
+
+    private static boolean isInBulk(long references, int nodes) {
+        return references >= (long) REFERENCES_IN_BULK * nodes * nodes;
     }
 
     private static void markIfRare(Role[] roles, Role role, IntPredicate test) {

@@ -89,7 +89,7 @@ final class LoadEstimator {
     /** Returns how much of a link a shard needs to keep up. */
     Bandwidth bandwidthOf(int shard) {
         History history = histories[shard];
-        return history.progress == 0 || Boolean.getBoolean("idem.x.nobytes") ? Bandwidth.NONE : history.carried.times(pace / history.progress);
+        return history.progress == 0 ? Bandwidth.NONE : history.carried.times(pace / history.progress);
     }
 
     /** Returns how many cores the run uses besides, for tasks that may run anywhere. */

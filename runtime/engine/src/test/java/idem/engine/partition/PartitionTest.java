@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionTest {
     private static List<int[]> graph(int size, IntFunction<int[]> senders) {
@@ -39,8 +39,8 @@ class PartitionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 64, 5000})
-    void workersAreSpreadEvenlyAndHubsKeptApart(int wanted) {
+    @CsvSource({"4, 4", "64, 8", "5000, 5000"})
+    void workersAreSpreadEvenlyAndHubsKeptApart(int wanted, int nodes) {
         // A source, 200 dispatchers with 2,000 workers each, 500 collectors of random workers, and a total.
         int firstWorker = 201;
         int firstCollector = firstWorker + 400_000;
@@ -51,7 +51,7 @@ class PartitionTest {
                 c -> IntStream.range(0, 800).map(k -> firstWorker + 500 * k + c).toArray()));
         graph.add(IntStream.range(firstCollector, firstCollector + 500).toArray());
 
-        Partition partition = Partition.of(graph, wanted, wanted);
+        Partition partition = Partition.of(graph, wanted, nodes);
 
         int[] shardOf = partition.shardOf();
         assertEven(graph, partition, wanted);
@@ -78,6 +78,23 @@ class PartitionTest {
         }
         assertThat(Arrays.stream(shardOf, 1, 201)).allMatch(shard -> shard >= 400);
         assertEven(graph, partition, 400);
+    }
+
+    @Test
+    void onManyNodesSmallMergesShareTheirSendersShardsAndLargeOnesDoNot() {
+        int workers = 200_000;
+        int merges = 2_000;
+        int wanted = 256;
+        List<int[]> graph = Graphs.scatterAndMerge(3_000, workers, merges);
+
+        int[] shardOf = Partition.of(graph, wanted, 16).shardOf();
+
+        int largest = graph.size() - 1 - merges;
+        long apart = IntStream.range(largest, largest + merges)
+                .flatMap(merge -> IntStream.of(graph.get(merge)).filter(sender -> shardOf[sender] != shardOf[merge]))
+                .count();
+        assertThat(apart).isLessThan(workers / 5);
+        assertThat(shardOf[largest]).isGreaterThanOrEqualTo(wanted);
     }
 
     @Test

@@ -21,6 +21,9 @@ final class ModelRun {
     /** By shard: the seconds of a usual core that it needs for one round of the program. */
     final double[] work;
 
+    /** By shard: what it sends in one round. */
+    final long[] sentBytes;
+
     final long[] stallNs;
     final int[] owners;
     List<Member> members;
@@ -51,6 +54,7 @@ final class ModelRun {
         rebalancer = new Rebalancer(line, shards, members, 0);
         work = new double[shards];
         Arrays.fill(work, workEach);
+        sentBytes = new long[shards];
         stallNs = new long[shards];
         owners = new int[shards];
         rebalancer.start(members, 0).forEach((shard, node) -> owners[shard] = node);
@@ -131,10 +135,11 @@ final class ModelRun {
                     long receivingNs = (long) (receivingCores * SECOND);
                     int[] next = {(shard + 1) % owners.length};
                     long batches = (long) (rounds * Traffic.SECONDS);
+                    long bytes = batches * sentBytes[shard];
                     boolean crosses = owners[next[0]] != owners[shard];
                     var traffic = byChance
-                            ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches, 0, 0)
-                            : new Traffic(next, new long[] {batches}, 0, 0, 0, 0);
+                            ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches, bytes, 0)
+                            : new Traffic(next, new long[] {batches}, 0, 0, bytes, 0);
                     loads.add(new ShardLoad(
                                     shard,
                                     SECOND,
