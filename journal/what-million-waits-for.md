@@ -5,3 +5,6 @@
 ## First series
 **Question.** On 32 machines of eight cores, with half the policies, what does each of these gain alone: more holders for a node's checkpoints, policies in their books' shards, Cubic in place of BBR, and rare checkpoints?
 What does the kernel say of a connection that has bytes queued? And on 64 machines of one core, what does it say of one that stalls for 0.3 s?
+
+## Second series
+**Question.** With the heap touched beforehand, longer rests, and moves that weigh bytes, which cut is faster under the standard faults on 64 machines? Are the remaining stalls collections?

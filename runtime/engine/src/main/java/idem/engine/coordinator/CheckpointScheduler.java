@@ -74,7 +74,7 @@ final class CheckpointScheduler {
 
     /** Hears whether the run is so large that some of its hubs have machines to themselves. The more cores a node has, the less a checkpoint holds it up. */
     void setHubs(boolean dedicated, int coresPerNode) {
-        restWithHubsNs = dedicated ? LEAST_REST_WITH_HUBS_NS / coresPerNode : 0;
+        restWithHubsNs = dedicated ? LEAST_REST_WITH_HUBS_NS / Math.min(coresPerNode, Integer.getInteger("idem.x.often", 1)) : 0;
     }
 
     void called(long nowNs) {
@@ -139,7 +139,6 @@ final class CheckpointScheduler {
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
-                && nowNs - restingSinceNs >= Long.getLong("idem.x.rest", 0) * 1_000_000_000
                 && nowNs - committedCallNs >= budget.leastIntervalNs(nowNs)
                 && (replayIsVeryLong || nowNs - restingSinceNs >= restWithHubsNs)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)

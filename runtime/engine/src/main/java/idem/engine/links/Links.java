@@ -40,6 +40,7 @@ public final class Links {
     private final WriteCoalescer coalescer;
     private final PacketBuffer burst;
     private final Pages pages;
+    private final int cores;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
@@ -71,6 +72,7 @@ public final class Links {
             int checkpointed,
             WriteCoalescer coalescer,
             Pages pages,
+            int cores,
             RunClock runClock,
             LongSupplier nanoClock) {
         this.shard = shard;
@@ -80,6 +82,7 @@ public final class Links {
         this.coalescer = coalescer;
         burst = new PacketBuffer(shard, coalescer, runClock);
         this.pages = pages;
+        this.cores = cores;
         incarnation = owners.get(shard).incarnation();
     }
 
@@ -158,7 +161,7 @@ public final class Links {
         int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
         logBytes += bytes;
         sentBytes += bytes;
-        traffic.sent(bytes);
+        traffic.sent(bytes, nodeOf(receiver) != nodeOf(shard));
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -211,7 +214,7 @@ public final class Links {
         }
         boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, bodyBytes, checkpointed);
-        traffic.received(next ? bodyBytes : 0);
+        traffic.received(next ? bodyBytes : 0, nodeOf(peer) != nodeOf(shard));
         updateTimer(peer);
         return next;
     }
@@ -417,7 +420,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(burst, new Log(pages), routeTo(peer));
+            link = new OutLink(burst, new Log(pages), routeTo(peer), cores);
             outgoing.put(peer, link);
         }
         return link;

@@ -21,12 +21,15 @@ final class TrafficCounter {
 
     private long sentBytes;
     private long receivedBytes;
+    private long localBytes;
 
-    void sent(int bytes) {
+    void sent(int bytes, boolean remote) {
+        localBytes += remote ? 0 : bytes;
         sentBytes += bytes;
     }
 
-    void received(int bytes) {
+    void received(int bytes, boolean remote) {
+        localBytes += remote ? 0 : bytes;
         receivedBytes += bytes;
     }
 
@@ -55,7 +58,9 @@ final class TrafficCounter {
                 rate.applyAsLong(others.getOrDefault(true, 0L)),
                 rate.applyAsLong(others.getOrDefault(false, 0L)),
                 rate.applyAsLong(sentBytes),
-                rate.applyAsLong(receivedBytes));
+                rate.applyAsLong(receivedBytes),
+                rate.applyAsLong(localBytes));
+        localBytes = 0;
         sentBytes = 0;
         receivedBytes = 0;
         if (!counts.isEmpty()) {

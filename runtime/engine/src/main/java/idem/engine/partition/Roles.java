@@ -105,7 +105,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 })
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
-        if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
+        if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < Integer.getInteger("idem.x.wide", MANY_NODES))) {
             Arrays.fill(merges, -1);
         }
         return merges;

@@ -64,6 +64,7 @@ final class LoadEstimator {
         double busyNs;
         double steps;
         double progress;
+        double localSurplus;
         Bandwidth carried = Bandwidth.NONE;
 
         double weight() {
@@ -90,6 +91,11 @@ final class LoadEstimator {
     Bandwidth bandwidthOf(int shard) {
         History history = histories[shard];
         return history.progress == 0 ? Bandwidth.NONE : history.carried.times(pace / history.progress);
+    }
+
+    /** Says whether most of a shard's bytes have lately been exchanged with others on its node. */
+    boolean isTiedToItsNode(int shard) {
+        return histories[shard].localSurplus > 0;
     }
 
     /** Returns how many cores the run uses besides, for tasks that may run anywhere. */
@@ -163,6 +169,7 @@ final class LoadEstimator {
                 history.busyNs = kept * history.busyNs + (double) load.busyNs() / blamed;
                 history.steps = kept * history.steps + (double) load.steps();
                 history.carried = history.carried.times(kept).plus(load.traffic().bandwidth().times((double) load.elapsedNs()));
+                history.localSurplus = kept * history.localSurplus + load.traffic().localSurplus();
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
             }
         }

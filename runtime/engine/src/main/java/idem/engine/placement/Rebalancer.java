@@ -273,7 +273,8 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Leaves each bottleneck only its heaviest shards, one for each core. That helps whether the machine is to blame or they are. */
+    /** Leaves each bottleneck only its heaviest shards, one for each core. That helps whether the machine is to blame or they are. A
+     * larger machine also keeps those that would only send it their requests from elsewhere. */
     private Map<Integer, Integer> relieve(int[] owners, List<Member> willing) {
         var dedication = new Dedication(line, willing.size());
         if (!dedication.isInForce() || outgrewNode) {
@@ -290,6 +291,7 @@ public final class Rebalancer {
                                 .thenComparingDouble(loads::coresOf)
                                 .reversed())
                         .skip(member.cores())
+                        .filter(shard -> member.cores() == 1 || !loads.isTiedToItsNode(shard))
                         .toList();
                 if (!leaving.isEmpty()) {
                     relieved.add(member.node());

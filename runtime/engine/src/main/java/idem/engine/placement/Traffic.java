@@ -9,10 +9,16 @@ package idem.engine.placement;
  * @param otherLocalBatches and for those on its own
  * @param sentBytes in all its batches, wherever their receivers are
  * @param receivedBytes likewise
+ * @param localBytes the part of those two that stays on its node
  */
-public record Traffic(int[] receivers, long[] batches, long otherRemoteBatches, long otherLocalBatches, long sentBytes, long receivedBytes) {
-    public static final Traffic NONE = new Traffic(new int[0], new long[0], 0, 0, 0, 0);
+public record Traffic(int[] receivers, long[] batches, long otherRemoteBatches, long otherLocalBatches, long sentBytes, long receivedBytes, long localBytes) {
+    public static final Traffic NONE = new Traffic(new int[0], new long[0], 0, 0, 0, 0, 0);
     public static final int SECONDS = 60;
+
+    /** Returns by how many bytes a second what stays on its node exceeds what crosses. */
+    double localSurplus() {
+        return (double) (2 * localBytes - sentBytes - receivedBytes) / SECONDS;
+    }
 
     Bandwidth bandwidth() {
         return new Bandwidth((double) sentBytes / SECONDS, (double) receivedBytes / SECONDS);

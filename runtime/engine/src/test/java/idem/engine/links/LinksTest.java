@@ -104,6 +104,6 @@ class LinksTest {
 
     private Links linksOf(int shard) {
         var coalescer = new WriteCoalescer(OWNERS.get(shard).node(), network, _ -> false, () -> nowNs);
-        return new Links(shard, OWNERS, 0, coalescer, new Pages(), new RunClock(() -> nowNs), () -> nowNs);
+        return new Links(shard, OWNERS, 0, coalescer, new Pages(), 1, new RunClock(() -> nowNs), () -> nowNs);
     }
 }
