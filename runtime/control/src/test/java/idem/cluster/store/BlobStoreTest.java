@@ -16,13 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -78,7 +78,8 @@ class BlobStoreTest {
 
     private static List<Set<Integer>> holdersOfSixLayers(Blobs blobs) {
         return IntStream.range(0, 6)
-                .mapToObj(size -> Set.copyOf(blobs.putCheckpoint(1, bytes(size)).join().holders()))
+                .mapToObj(size ->
+                        Set.copyOf(blobs.putCheckpoint(1, bytes(size)).join().holders()))
                 .toList();
     }
 

@@ -74,7 +74,8 @@ final class CheckpointScheduler {
 
     /** Hears whether the run is so large that some of its hubs have machines to themselves. The more cores a node has, the less a checkpoint holds it up. */
     void setHubs(boolean dedicated, int coresPerNode) {
-        restWithHubsNs = dedicated ? LEAST_REST_WITH_HUBS_NS / Math.min(coresPerNode, Integer.getInteger("idem.x.often", 1)) : 0;
+        restWithHubsNs =
+                dedicated ? LEAST_REST_WITH_HUBS_NS / Math.min(coresPerNode, Integer.getInteger("idem.x.often", 1)) : 0;
     }
 
     void called(long nowNs) {

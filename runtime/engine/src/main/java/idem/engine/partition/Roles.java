@@ -52,7 +52,8 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         }
 
         int mostShards(int workerShards) {
-            return Math.ceilDiv(workerShards, this == DISPATCHER ? Integer.getInteger("idem.x.disp", 8) : workerShardsEach);
+            return Math.ceilDiv(
+                    workerShards, this == DISPATCHER ? Integer.getInteger("idem.x.disp", 8) : workerShardsEach);
         }
     }
 
@@ -105,7 +106,8 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 })
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
-        if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < Integer.getInteger("idem.x.wide", MANY_NODES))) {
+        if (2 * feeders < graph.size()
+                || (isInBulk(feeders, nodes) && nodes < Integer.getInteger("idem.x.wide", MANY_NODES))) {
             Arrays.fill(merges, -1);
         }
         return merges;

@@ -120,7 +120,8 @@ final class Assignment {
     double contention(int node, PlacementProblem.Shard needs) {
         // A hub sets the pace, so it needs a fast node more than an idle one.
         return needs.work() * share(node, needs.hub() ? needs.work() : 0)
-                + needs.bandwidth().overlap(bandwidths[node]) / forecast.nodes().get(node).cores();
+                + needs.bandwidth().overlap(bandwidths[node])
+                        / forecast.nodes().get(node).cores();
     }
 
     double pressure(int node) {

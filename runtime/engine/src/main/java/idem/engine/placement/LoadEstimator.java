@@ -168,8 +168,11 @@ final class LoadEstimator {
 
                 history.busyNs = kept * history.busyNs + (double) load.busyNs() / blamed;
                 history.steps = kept * history.steps + (double) load.steps();
-                history.carried = history.carried.times(kept).plus(load.traffic().bandwidth().times((double) load.elapsedNs()));
-                history.localSurplus = kept * history.localSurplus + load.traffic().localSurplus();
+                history.carried = history.carried
+                        .times(kept)
+                        .plus(load.traffic().bandwidth().times((double) load.elapsedNs()));
+                history.localSurplus =
+                        kept * history.localSurplus + load.traffic().localSurplus();
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
             }
         }

@@ -30,7 +30,14 @@ record PlacementProblem(
      * @param bandwidth what it would need on a node that had none of its senders and receivers
      * @param stallSeconds how long it would stand still if it moved
      */
-    record Shard(int node, double cores, boolean hub, long bytes, Traffic traffic, Bandwidth bandwidth, double stallSeconds) {
+    record Shard(
+            int node,
+            double cores,
+            boolean hub,
+            long bytes,
+            Traffic traffic,
+            Bandwidth bandwidth,
+            double stallSeconds) {
         /** Describes one of which only its work is known. */
         Shard(int node, double cores, boolean hub) {
             this(node, cores, hub, 0, Traffic.NONE, Bandwidth.NONE, 0);

@@ -136,7 +136,8 @@ final class Placer {
                         + (overloaded ? OVERLOADED : 0)
                         + objections.applyAsInt(shard, node);
                 if (flaws < bestFlaws
-                        || (flaws == bestFlaws && assignment.contention(node, needs) < assignment.contention(best, needs))) {
+                        || (flaws == bestFlaws
+                                && assignment.contention(node, needs) < assignment.contention(best, needs))) {
                     best = node;
                     bestFlaws = flaws;
                 }

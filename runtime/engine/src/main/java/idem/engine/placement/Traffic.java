@@ -11,7 +11,14 @@ package idem.engine.placement;
  * @param receivedBytes likewise
  * @param localBytes the part of those two that stays on its node
  */
-public record Traffic(int[] receivers, long[] batches, long otherRemoteBatches, long otherLocalBatches, long sentBytes, long receivedBytes, long localBytes) {
+public record Traffic(
+        int[] receivers,
+        long[] batches,
+        long otherRemoteBatches,
+        long otherLocalBatches,
+        long sentBytes,
+        long receivedBytes,
+        long localBytes) {
     public static final Traffic NONE = new Traffic(new int[0], new long[0], 0, 0, 0, 0, 0);
     public static final int SECONDS = 60;
 

@@ -138,7 +138,8 @@ final class ModelRun {
                     long bytes = batches * sentBytes[shard];
                     boolean crosses = owners[next[0]] != owners[shard];
                     var traffic = byChance
-                            ? new Traffic(new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches, bytes, 0, 0)
+                            ? new Traffic(
+                                    new int[0], new long[0], crosses ? batches : 0, crosses ? 0 : batches, bytes, 0, 0)
                             : new Traffic(next, new long[] {batches}, 0, 0, bytes, 0, 0);
                     loads.add(new ShardLoad(
                                     shard,

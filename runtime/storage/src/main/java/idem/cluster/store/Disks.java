@@ -9,11 +9,11 @@ import idem.engine.wire.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,7 +82,8 @@ final class Disks {
 
     /** Only the loop may call it. */
     UploadWindow uploadWindow(Disk disk) {
-        return uploadWindows.computeIfAbsent(disk.id(), _ -> new UploadWindow(loop, directory.coresOf(disk.id()) / copysetsOf(disk.id())));
+        return uploadWindows.computeIfAbsent(
+                disk.id(), _ -> new UploadWindow(loop, directory.coresOf(disk.id()) / copysetsOf(disk.id())));
     }
 
     /** Never fails: whatever goes wrong, the answer is {@link BlobAnswer.Silence}. */
@@ -153,8 +154,11 @@ final class Disks {
      */
     List<Disk> forCheckpoint(int own, int turn) {
         List<Disk> ring = new ArrayList<>(around(own));
-        Comparator<Disk> byFitness = fittestFirst(Optional.ofNullable(find(own)).map(Disk::machine).orElse(""));
-        int fit = (int) ring.stream().takeWhile(disk -> byFitness.compare(disk, ring.getFirst()) == 0).count();
+        Comparator<Disk> byFitness =
+                fittestFirst(Optional.ofNullable(find(own)).map(Disk::machine).orElse(""));
+        int fit = (int) ring.stream()
+                .takeWhile(disk -> byFitness.compare(disk, ring.getFirst()) == 0)
+                .count();
         int copysets = Math.min(copysetsOf(own), fit / COPYSET);
         if (copysets > 1) {
             Collections.rotate(ring.subList(0, copysets * COPYSET), -COPYSET * Math.floorMod(turn, copysets));
@@ -165,7 +169,10 @@ final class Disks {
     private int copysetsOf(int disk) {
         return transport.grid().isLarge() || Boolean.getBoolean("idem.x.noscatter")
                 ? 1
-                : Math.clamp(view().liveList.size() / Integer.getInteger("idem.x.per", DISKS_PER_COPYSET), 1, Math.max(1, directory.coresOf(disk)));
+                : Math.clamp(
+                        view().liveList.size() / Integer.getInteger("idem.x.per", DISKS_PER_COPYSET),
+                        1,
+                        Math.max(1, directory.coresOf(disk)));
     }
 
     /**
@@ -195,7 +202,8 @@ final class Disks {
     private List<Disk> ring(int origin, String avoidedMachine, List<Address> favoured) {
         Map<Address, Integer> ranks = new HashMap<>();
         favoured.forEach(address -> ranks.put(address, ranks.size()));
-        return view().liveList.stream().sorted(fittestFirst(avoidedMachine)
+        return view().liveList.stream()
+                .sorted(fittestFirst(avoidedMachine)
                         .thenComparingInt(disk -> ranks.getOrDefault(disk.address(), ranks.size()))
                         .thenComparing(disk -> disk.id() <= origin)
                         .thenComparingInt(Disk::id))
