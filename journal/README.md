@@ -30,6 +30,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [jit-crash-on-allocation](jit-crash-on-allocation.md): a crash of the JVM's compiler, and the way around it.
 - [looking-for-faults-of-c2](looking-for-faults-of-c2.md): upstream's reports, a generator of hot methods, and what the rewrites cost.
 - [a-second-opinion](a-second-opinion.md): twins, spot checks, and the replay of one object.
+- [the-reach-of-spot-checks](the-reach-of-spot-checks.md): how many wrong bits 3% can find, and what each way of checking costs.
 - [a-judge-without-c2](a-judge-without-c2.md): how `verify`, `reference` and a whole cluster do without the optimizing compiler.
 - [why-the-optimizing-compiler-stays](why-the-optimizing-compiler-stays.md): what it would cost to do without the compiler that has been wrong.
 
@@ -58,6 +59,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
 - [successors](successors.md): sending changes to another node's memory, and starting it before the verdict; five designs, all built and measured.
 - [what-a-fault-waits-for](what-a-fault-waits-for.md): each fault on 600 VMs, traced twice, and the waits that went.
+- [what-faults-cost-at-scale](what-faults-cost-at-scale.md): the faults of `night` and `million` one by one, and recovering before a verdict while machines keep going.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
@@ -90,6 +92,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [build-identity](build-identity.md): keeping different builds out of one run.
 - [draining](draining.md): when a node can safely be stopped.
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
+- [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
@@ -175,6 +178,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-afab6ecf](promises-at-afab6ecf.md): the same after twins, deletion and the archive, with the recoveries and two upgrades.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
+- [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.
 - [renames](renames.md): the classes that took the field's words, with their old names.
 
 ## Bugs

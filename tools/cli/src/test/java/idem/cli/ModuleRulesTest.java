@@ -99,6 +99,8 @@ class ModuleRulesTest {
                         "ThreadLoop",
                         "Sockets",
                         "Secrets",
+                        "Authority",
+                        "Authenticator",
                         "VoterFolders",
                         "RestartMarkerFile",
                         "RatisReplica",
@@ -115,6 +117,7 @@ class ModuleRulesTest {
                         "CheckProcess",
                         "CheckQueue",
                         "ReplayProcess",
+                        "RewireProcess",
                         "Watchdog");
     }
 

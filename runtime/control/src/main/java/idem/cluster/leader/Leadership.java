@@ -23,6 +23,7 @@ import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,8 +53,10 @@ public final class Leadership implements BlobCatalogue {
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
     private final RunQueue queue;
+    private final RunRewirer rewirer;
     private final RunHandler runs;
     private final DeletionHandler deletions;
+    private final AccessHandler access;
     private final DrainAudit audit;
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
@@ -102,9 +105,13 @@ public final class Leadership implements BlobCatalogue {
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
         var indexes = new VoterIndexes(seats, calls);
+        var buildCalls = new BuildCalls(term, calls);
+        this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
+        var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
-                term, clock, seats, indexes, queue, coordinators, replicationCheck, confirmations, ports);
+                term, clock, seats, indexes, queue, coordinators, rewirer, replicationCheck, confirmations, planCheck);
         this.deletions = new DeletionHandler(term, indexes);
+        this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
         this.recovery = new RecoveryHandler(term, calls.era());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
@@ -133,6 +140,7 @@ public final class Leadership implements BlobCatalogue {
         confirmations.tick(ledger);
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
+            rewirer.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis());
         }
         runs.tick(ledger);
@@ -141,7 +149,14 @@ public final class Leadership implements BlobCatalogue {
         reaper.tick(ledger.roster(), clock.millis());
     }
 
-    public CompletableFuture<Reply> answer(Request.ForLeader request) {
+    public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
+        return recovery.holdsBack(request)
+                ? CompletableFuture.completedFuture(recovery.excuse(request))
+                : access.answer(who, request);
+    }
+
+    /** The group may have halted since the request came. */
+    private CompletableFuture<Reply> dispatch(Request.ForLeader request) {
         if (recovery.holdsBack(request)) {
             return CompletableFuture.completedFuture(recovery.excuse(request));
         }
@@ -151,7 +166,7 @@ public final class Leadership implements BlobCatalogue {
             when !report.mark().isIn(term.ledger()) ->
                 registrar.meetOtherHistory(report.node(), report.mark(), Set.of());
             case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
-            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> answer(submit)));
+            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> dispatch(submit)));
             case Request.GiveUp failed -> {
                 replicationCheck.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());
@@ -163,6 +178,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Hold hold -> deletions.hold(hold);
             case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs()));
             case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
+            case Request.Revoke revoke -> access.revoke(revoke.serial());
+            case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());
             case Request.Leave leave -> nodes.leave(leave.who());
