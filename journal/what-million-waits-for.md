@@ -8,3 +8,7 @@ What does the kernel say of a connection that has bytes queued? And on 64 machin
 
 ## Second series
 **Question.** With the heap touched beforehand, longer rests, and moves that weigh bytes, which cut is faster under the standard faults on 64 machines? Are the remaining stalls collections?
+
+## Third series
+**Question.** With checkpoints at the trough of what waiting objects hold, and moves that respect the links, does the whole run take under 180 s? What does the trough gain alone?
+And on 64 machines of one core, is a rest of 12 s better than one of 6 under faults?

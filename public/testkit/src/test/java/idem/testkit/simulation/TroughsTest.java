@@ -11,6 +11,7 @@ import idem.api.Wiring;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -28,9 +29,17 @@ public class TroughsTest {
     }
 
     @Test
+    void norOfWhatObjectsHoldWhileTheyWaitForAFuture() throws Exception {
+        Patch blind = Patch.result("idem/engine/serving/Population", "awaiting", new InsnNode(Opcodes.ICONST_0));
+        long uncounted = PatchedIdem.<Long>run(List.of(blind), TroughsTest.class, "bytesPerCheckpointOfLocks");
+System.out.println("XX "+uncounted+" "+bytesPerCheckpointOfLocks());
+        assertThat(bytesPerCheckpointOfLocks()).isLessThan(uncounted / 2);
+    }
+
+    @Test
     void aLossDuringTheWaitCostsNoAnswer() {
         for (String victim : List.of("basin", "sea", "moon")) {
-            Script script = tides();
+            Script script = scriptOf(Tides.class);
             script.runUntilSaved(10);
             assertThat(script.reachesCallForCheckpoints()).isTrue();
             long calledNs = script.cluster.timeline.nowNs();
@@ -43,15 +52,83 @@ public class TroughsTest {
     }
 
     public static long bytesPerCheckpoint() {
-        Script script = tides();
+        return bytesPerCheckpointOf(Tides.class);
+    }
+
+    public static long bytesPerCheckpointOfLocks() {
+        return bytesPerCheckpointOf(Canal.class);
+    }
+
+    private static long bytesPerCheckpointOf(Class<? extends Program> program) {
+        Script script = scriptOf(program);
         assertThat(script.finish().violations()).isEmpty();
         return script.count("checkpoint_image_bytes") / script.count("checkpoints");
     }
 
-    private static Script tides() {
+    private static Script scriptOf(Class<? extends Program> program) {
         var settings = new HostSettings(1, 5 << 20, new Tuning(MS, 64, 4 << 20, false));
         return new Script(
-                Workload.sized(Tides.class), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+                Workload.sized(program), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+    }
+
+    /** Many objects each take in a round at once, and then hold it until a future comes. */
+    public static final class Canal implements Program {
+        private static final int LOCKS = 1_600;
+        private static final int DROPS = 200;
+
+        public interface Lock {
+            void add(long drop);
+
+            Future<Long> drain(Future<Long> orbit);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Tides.Moon moon = wiring.create("moon", Tides.Moon.class, () -> Tides.orbit(4 * LOCKS * DROPS));
+            Lock[] locks = new Lock[LOCKS];
+            for (int i = 0; i < LOCKS; i++) {
+                locks[i] = wiring.create("lock-" + i, Lock.class, new Chamber());
+            }
+            Publisher levels = wiring.publisher("level-*");
+            wiring.create("sea", Floods.Source.class, () -> {
+                        Random random = new Random(1);
+                        for (int round = 0; round < 8; round++) {
+                            Future<Long> orbit = moon.orbit();
+                            List<Future<Long>> drained = new ArrayList<>();
+                            for (Lock lock : locks) {
+                                for (int drop = 0; drop < DROPS; drop++) {
+                                    lock.add(random.nextLong());
+                                }
+                                drained.add(lock.drain(orbit));
+                            }
+                            long sum = 0;
+for (Future<Long> level : drained) {
+sum += level.get();
+}
+levels.publish("level-" + round, Long.toString(sum));
+                        }
+                    })
+                    .start();
+        }
+
+        private static final class Chamber implements Lock {
+            private long[] drops = {};
+            private int count;
+
+            @Override
+            public void add(long drop) {
+                drops = count == 0 ? new long[DROPS] : drops;
+                drops[count++] = drop;
+            }
+
+            @Override
+            public Future<Long> drain(Future<Long> orbit) {
+                long level = orbit.get() + drops[0];
+                drops = new long[0];
+                count = 0;
+                return Future.of(level);
+            }
+        }
     }
 
     public static final class Tides implements Program {
@@ -71,14 +148,7 @@ public class TroughsTest {
 
         @Override
         public void wire(Wiring wiring) {
-            Moon moon = wiring.create("moon", Moon.class, () -> {
-                Random random = new Random(2);
-                long sum = 0;
-                for (int step = 0; step < DROPS; step++) {
-                    sum += Long.toString(random.nextLong()).length();
-                }
-                return Future.of(sum);
-            });
+            Moon moon = wiring.create("moon", Moon.class, () -> orbit(DROPS));
             Basin basin = wiring.create("basin", Basin.class, new Pool());
             Publisher levels = wiring.publisher("level-*");
             wiring.create("sea", Floods.Source.class, () -> {
@@ -92,6 +162,15 @@ public class TroughsTest {
                         }
                     })
                     .start();
+        }
+
+        private static Future<Long> orbit(int steps) {
+            Random random = new Random(2);
+            long sum = 0;
+            for (int step = 0; step < steps; step++) {
+                sum += Long.toString(random.nextLong()).length();
+            }
+            return Future.of(sum);
         }
 
         private static final class Pool implements Basin {

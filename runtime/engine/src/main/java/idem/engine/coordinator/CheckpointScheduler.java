@@ -45,7 +45,7 @@ final class CheckpointScheduler {
     /** With much to replay, a rest may shrink to this. */
     private static final long LEAST_RESTS_PER_STALL = 3;
 
-    /** Each round of a run with hubs waits for every node, and so for the slowest of their checkpoints, which no host can see. This is for nodes of one core. */
+    /** Each round of a run with hubs waits for every node, and so for the slowest of their checkpoints, which no host can see. Nodes of many cores wait for their links instead. */
     private static final long LEAST_REST_WITH_HUBS_NS = 6_000_000_000L;
 
     private static final long MOST_REPLAY_WITH_HUBS_NS = 3 * MOST_REPLAY_NS;
@@ -80,10 +80,10 @@ final class CheckpointScheduler {
         replayedByNs = nowNs;
     }
 
-    /** Hears whether the run is so large that some of its hubs have machines to themselves. The more cores a node has, the less a checkpoint holds it up. */
-    void setHubs(boolean dedicated, int coresPerNode) {
+    /** Hears whether the run is so large that some of its hubs have machines to themselves. */
+    void setHubs(boolean dedicated) {
         restWithHubsNs =
-                dedicated ? LEAST_REST_WITH_HUBS_NS / Math.min(coresPerNode, Integer.getInteger("idem.x.often", 1)) : 0;
+                dedicated ? Long.getLong("idem.x.rest", LEAST_REST_WITH_HUBS_NS) : 0;
     }
 
     void called(long nowNs) {

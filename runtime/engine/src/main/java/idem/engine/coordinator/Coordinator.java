@@ -180,7 +180,7 @@ public final class Coordinator {
                     state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
             known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
-            scheduler.setHubs(!views.dedicated().isEmpty(), pool.coresPerNode());
+            scheduler.setHubs(!views.dedicated().isEmpty());
             results.seeEpoch(course);
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));

@@ -25,12 +25,12 @@ final class TrafficCounter {
 
     void sent(int bytes, boolean remote) {
         localBytes += remote ? 0 : bytes;
-        sentBytes += bytes;
+        sentBytes += remote ? bytes : 0;
     }
 
     void received(int bytes, boolean remote) {
         localBytes += remote ? 0 : bytes;
-        receivedBytes += bytes;
+        receivedBytes += remote ? bytes : 0;
     }
 
     void count(int receiver, long batches) {

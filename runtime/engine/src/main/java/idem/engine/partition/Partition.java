@@ -20,6 +20,9 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
     /** A cut may move by a shard's weight divided by this, to fall between subtrees. */
     private static final int SLACK_DIVISOR = 16;
 
+    /** Or by this, where that keeps a merge's requests off the network. */
+    private static final int WIDE_SLACK_DIVISOR = 4;
+
     /** Partitions the graph in which {@code sendersByObject.get(i)} are the ids of those who can call object i. */
     public static Partition of(List<int[]> sendersByObject, int wantedShards, int nodes) {
         return of(new Graph(sendersByObject), wantedShards, nodes);
@@ -42,7 +45,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
                     .filter(object -> roles.roles()[object] == role)
                     .toArray();
             int count = Math.min(order.length, role.mostShards(wantedShards));
-            cut(graph, new LocalityOrder(order, walk.depths()), shardOf, shards, count);
+            cut(graph, new LocalityOrder(order, walk.depths()), shardOf, shards, count, roles.joinsMerges() && role == Role.WORKER ? WIDE_SLACK_DIVISOR : SLACK_DIVISOR);
             shards = Math.max(wantedShards, shards + count);
         }
         PlacementOrder line = PlacementOrder.of(roles, walk, shardOf, shards, nodes);
@@ -54,7 +57,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
         return shards >= wantedShards ? this : new Partition(wantedShards, shardOf, PlacementOrder.EMPTY);
     }
 
-    private static void cut(Graph graph, LocalityOrder walk, int[] shardOf, int firstShard, int shards) {
+    private static void cut(Graph graph, LocalityOrder walk, int[] shardOf, int firstShard, int shards, int slackDivisor) {
         int[] order = walk.order();
         long[] weightBefore = new long[order.length + 1];
         for (int i = 0; i < order.length; i++) {
@@ -62,7 +65,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
         }
         int start = 0;
         for (int shard = 0; start < order.length; shard++) {
-            int end = shard == shards - 1 ? order.length : nextCut(walk, weightBefore, start, shards - shard);
+            int end = shard == shards - 1 ? order.length : nextCut(walk, weightBefore, start, shards - shard, slackDivisor);
             for (; start < end; start++) {
                 shardOf[order[start]] = firstShard + shard;
             }
@@ -70,11 +73,11 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
     }
 
     /** Of the places near a fair share of what is left, picks the one highest in its tree, and then the fairest. */
-    private static int nextCut(LocalityOrder walk, long[] weightBefore, int start, int shardsLeft) {
+    private static int nextCut(LocalityOrder walk, long[] weightBefore, int start, int shardsLeft, int slackDivisor) {
         int length = walk.order().length;
         long share = (weightBefore[length] - weightBefore[start]) / shardsLeft;
         long fair = weightBefore[start] + share;
-        long slack = share / SLACK_DIVISOR;
+        long slack = share / slackDivisor;
         int best = start + 1;
         int bestDepth = Integer.MAX_VALUE;
         long bestMiss = Long.MAX_VALUE;

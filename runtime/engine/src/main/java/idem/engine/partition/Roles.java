@@ -20,8 +20,9 @@ import java.util.stream.IntStream;
  *
  * @param merges by object: the merge that it feeds and stays with, or -1
  * @param parents by object: that merge, or else its only sender, or -1
+ * @param joinsMerges whether merges that fit are in their senders' shards
  */
-record Roles(Role[] roles, int[] merges, int[] parents) {
+record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
     private static final int LEAST_DEGREE = 32;
     private static final int TIMES_USUAL_DEGREE = 8;
     private static final int SHARDS_FED = 4;
@@ -39,7 +40,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
     enum Role {
         WORKER(1),
         /** The only sender of objects that have mostly gone to be with their merges. */
-        DISPATCHER(8),
+        DISPATCHER(6),
         /** A few calls upstream or downstream of most of the graph, like a source of events or a final total. */
         CENTRAL(16),
         /** With far more senders than is usual, or with receivers enough to fill several shards. */
@@ -53,7 +54,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
 
         int mostShards(int workerShards) {
             return Math.ceilDiv(
-                    workerShards, this == DISPATCHER ? Integer.getInteger("idem.x.disp", 8) : workerShardsEach);
+                    workerShards, workerShardsEach);
         }
     }
 
@@ -90,7 +91,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 Role.HUB,
                 object -> (graph.fanIn(object) >= manySenders && !fitsWithFeeders.test(object))
                         || graph.fanOut(object) >= manyReceivers);
-        return new Roles(roles, merges, parents);
+        return new Roles(roles, merges, parents, mostFitting > 0);
     }
 
     private static int[] mergesFed(Graph graph, Role[] roles, int nodes) {
@@ -107,7 +108,7 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
         if (2 * feeders < graph.size()
-                || (isInBulk(feeders, nodes) && nodes < Integer.getInteger("idem.x.wide", MANY_NODES))) {
+                || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
             Arrays.fill(merges, -1);
         }
         return merges;

@@ -54,7 +54,7 @@ final class Assignment {
     private final double[] work;
     private final double[] heaviest;
     private final long[] bytes;
-    private final Bandwidth[] bandwidths;
+    private final LinkLoads links;
     /** By node: the batches a second that each of its shards can be expected to exchange with the others by chance. */
     private final double[] looseRate;
 
@@ -74,8 +74,7 @@ final class Assignment {
         work = new double[forecast.nodes().size()];
         heaviest = new double[work.length];
         bytes = new long[work.length];
-        bandwidths = new Bandwidth[work.length];
-        Arrays.fill(bandwidths, Bandwidth.NONE);
+        links = new LinkLoads(forecast);
         looseRate = new double[work.length];
         forecast.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
         forecast.shards().forEach(_ -> edges.add(new ArrayList<>()));
@@ -120,8 +119,7 @@ final class Assignment {
     double contention(int node, PlacementProblem.Shard needs) {
         // A hub sets the pace, so it needs a fast node more than an idle one.
         return needs.work() * share(node, needs.hub() ? needs.work() : 0)
-                + needs.bandwidth().overlap(bandwidths[node])
-                        / forecast.nodes().get(node).cores();
+                + links.contention(node, needs.bandwidth());
     }
 
     double pressure(int node) {
@@ -157,7 +155,7 @@ final class Assignment {
         work[node] += forecast.shards().get(shard).work();
         heaviest[node] = Math.max(heaviest[node], forecast.shards().get(shard).cores());
         bytes[node] += forecast.shards().get(shard).bytes();
-        bandwidths[node] = bandwidths[node].plus(forecast.shards().get(shard).bandwidth());
+        links.add(node, forecast.shards().get(shard).bandwidth());
     }
 
     /** Moves every shard to the node that has most of the work. Says whether they fit there, and would be worth weighing. */
@@ -279,6 +277,7 @@ final class Assignment {
         private double pricedWork;
         private double rate;
         private long stateBytes;
+        private Bandwidth bandwidth = Bandwidth.NONE;
 
         Departure(List<Integer> shards) {
             this.shards = shards;
@@ -301,6 +300,7 @@ final class Assignment {
                 workByOrigin.merge(needs.node(), needs.work(), Double::sum);
                 pricedWork += needs.work() + price;
                 stateBytes += needs.bytes();
+                bandwidth = bandwidth.plus(needs.bandwidth());
                 ratesByNode.merge(needs.node(), looseRate[needs.node()], Double::sum);
                 rate += looseRate[needs.node()];
                 for (Edge edge : edges.get(shard)) {
@@ -318,7 +318,9 @@ final class Assignment {
         }
 
         double costAfter(int to) {
-            if (to == from || !hasRoom(to, stateBytes)) {
+            // Shards that are being gathered take their bytes off the links.
+            boolean fitsLink = forecast.waitSeconds() > 0 || links.hasRoom(to, bandwidth);
+            if (to == from || !hasRoom(to, stateBytes) || !fitsLink) {
                 return Double.POSITIVE_INFINITY;
             }
             double others = powers - power(from, 0, heaviest[from]) - power(to, 0, heaviest[to]);
@@ -336,6 +338,8 @@ final class Assignment {
             heaviest[to] = heaviestOn(to);
             bytes[from] -= stateBytes;
             bytes[to] += stateBytes;
+            links.remove(from, bandwidth);
+            links.add(to, bandwidth);
             crossing += rateWith(from) - rateWith(to);
             for (int shard : shards) {
                 nodeOf[shard] = to;

@@ -5,7 +5,7 @@ record Bandwidth(double out, double in) {
     static final Bandwidth NONE = new Bandwidth(0, 0);
 
     /** What a link is taken to carry each way for each core of its machine. Small VMs have about this, and nobody measures it. */
-    static final double BYTES_PER_CORE = 40e6;
+    private static final double BYTES_PER_CORE = 40e6;
 
     Bandwidth plus(Bandwidth other) {
         return new Bandwidth(out + other.out, in + other.in);
@@ -18,6 +18,11 @@ record Bandwidth(double out, double in) {
     /** Returns how many cores' worth of link its busier direction takes. */
     double cores() {
         return Math.max(out, in) / BYTES_PER_CORE;
+    }
+
+    /** Returns the same for the direction that is busier in the {@code other}. */
+    double coresAlong(Bandwidth other) {
+        return (other.out > other.in ? out : in) / BYTES_PER_CORE;
     }
 
     /** Returns how much the two compete for a link: the dot product of their cores' worth of each direction. */

@@ -27,7 +27,7 @@ record PlacementProblem(
      *
      * @param node the position in {@link #nodes} of the one that has it, or {@link #NOWHERE}
      * @param cores how much it needs of a core of the usual speed
-     * @param bandwidth what it would need on a node that had none of its senders and receivers
+     * @param bandwidth what it exchanges with other nodes
      * @param stallSeconds how long it would stand still if it moved
      */
     record Shard(

@@ -148,6 +148,27 @@ final class Placer {
         return assignment.nodes();
     }
 
+    /** Lists the shards that should leave nodes whose links are overloaded, as a hub's is once it has joined a full node. */
+    static List<Integer> crowdingLinks(PlacementProblem forecast) {
+        var links = new LinkLoads(forecast);
+        List<PlacementProblem.Shard> shards = forecast.shards();
+        shards.forEach(shard -> links.add(shard.node(), shard.bandwidth()));
+        List<Integer> candidates = IntStream.range(0, shards.size())
+                .filter(shard -> links.isOverloaded(shards.get(shard).node()))
+                .boxed()
+                .sorted(Comparator.comparingDouble(shard -> -shards.get(shard).bandwidth().cores()))
+                .toList();
+        List<Integer> leaving = new ArrayList<>();
+        for (int shard : candidates) {
+            PlacementProblem.Shard needs = shards.get(shard);
+            if (!needs.hub() && needs.stallSeconds() < Assignment.HORIZON_SECONDS && links.wouldRelieve(needs.node(), needs.bandwidth())) {
+                links.remove(needs.node(), needs.bandwidth());
+                leaving.add(shard);
+            }
+        }
+        return leaving;
+    }
+
     /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little. */
     static int[] improve(PlacementProblem forecast) {
         var placer = new Placer(forecast);

@@ -235,7 +235,7 @@ public final class Rebalancer {
         if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(forecast), willing);
         }
-        Map<Integer, Integer> relief = relieve(owners, willing);
+        Map<Integer, Integer> relief = relieve(owners, willing, forecast);
         if (!relief.isEmpty()) {
             return relief;
         }
@@ -275,7 +275,7 @@ public final class Rebalancer {
 
     /** Leaves each bottleneck only its heaviest shards, one for each core. That helps whether the machine is to blame or they are. A
      * larger machine also keeps those that would only send it their requests from elsewhere. */
-    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing) {
+    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem forecast) {
         var dedication = new Dedication(line, willing.size());
         if (!dedication.isInForce() || outgrewNode) {
             return Map.of();
@@ -291,7 +291,7 @@ public final class Rebalancer {
                                 .thenComparingDouble(loads::coresOf)
                                 .reversed())
                         .skip(member.cores())
-                        .filter(shard -> member.cores() == 1 || !loads.isTiedToItsNode(shard))
+                        .filter(shard -> !isTied(shard, member))
                         .toList();
                 if (!leaving.isEmpty()) {
                     relieved.add(member.node());
@@ -299,9 +299,15 @@ public final class Rebalancer {
                 }
             }
         }
+        Placer.crowdingLinks(forecast).forEach(shard -> staying[shard] = NOWHERE);
         return Arrays.equals(owners, staying)
                 ? Map.of()
                 : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+    }
+
+    /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */
+    private boolean isTied(int shard, Member owner) {
+        return owner.cores() > 1 && !loads.isStraggler(owner.node()) && loads.isTiedToItsNode(shard);
     }
 
     private double lossSeconds(int shard) {
@@ -375,6 +381,8 @@ public final class Rebalancer {
         for (int shard = 0; shard < owners.length; shard++) {
 
             int position = positions.getOrDefault(owners[shard], NOWHERE);
+            boolean stays = dedication.covers(shard)
+                    || (dedication.isInForce() && position != NOWHERE && isTied(shard, members.get(position)));
             shards.add(new PlacementProblem.Shard(
                     position,
                     loads.coresOf(shard),
@@ -382,7 +390,7 @@ public final class Rebalancer {
                     stateBytes[shard],
                     traffic[shard],
                     loads.bandwidthOf(shard),
-                    dedication.covers(shard) ? Double.POSITIVE_INFINITY : stallSeconds[shard]));
+                    stays ? Double.POSITIVE_INFINITY : stallSeconds[shard]));
             heldBytes.merge(owners[shard], stateBytes[shard] - waitingBytes[shard], Long::sum);
         }
         // A run that is larger than the nodes would like must still be balanced, though no node may become the fullest.

@@ -7,9 +7,9 @@ package idem.engine.placement;
  * @param batches by receiver
  * @param otherRemoteBatches those for all other shards that are on other nodes
  * @param otherLocalBatches and for those on its own
- * @param sentBytes in all its batches, wherever their receivers are
- * @param receivedBytes likewise
- * @param localBytes the part of those two that stays on its node
+ * @param sentBytes in all its batches to other nodes
+ * @param receivedBytes and in those from other nodes
+ * @param localBytes and in those within its own, either way
  */
 public record Traffic(
         int[] receivers,
@@ -24,7 +24,7 @@ public record Traffic(
 
     /** Returns by how many bytes a second what stays on its node exceeds what crosses. */
     double localSurplus() {
-        return (double) (2 * localBytes - sentBytes - receivedBytes) / SECONDS;
+        return (double) (localBytes - sentBytes - receivedBytes) / SECONDS;
     }
 
     Bandwidth bandwidth() {

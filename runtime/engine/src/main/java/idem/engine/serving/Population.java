@@ -24,6 +24,7 @@ import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,6 +49,9 @@ public final class Population implements ChannelTable.Receivers {
 
     /** The objects whose last turn left them held back by flow control. */
     private final Set<ActiveObject> held = new LinkedHashSet<>();
+
+    /** Those of the objects that have waited for a future in the middle of a request, and have yet to go on. */
+    final BitSet awaitingSlots = new BitSet();
 
     private final Map<Protocol, Cohort> cohorts = new LinkedHashMap<>();
 
@@ -152,6 +156,11 @@ public final class Population implements ChannelTable.Receivers {
     /** Counts the objects that flow control is holding back. */
     public long held() {
         return held.size();
+    }
+
+    /** Counts the objects that wait for futures. */
+    public int awaiting() {
+        return awaitingSlots.cardinality();
     }
 
     public long size() {

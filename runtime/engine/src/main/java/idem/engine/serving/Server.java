@@ -357,9 +357,11 @@ public final class Server {
         }
         if (object.awaitedFuture != null && !object.awaitedFuture.hasValue()) {
             object.awaitedFuture.whenChanged(object);
+            population.awaitingSlots.set(object.slot);
             return false;
         }
         object.awaitedFuture = null;
+        population.awaitingSlots.clear(object.slot);
         object.suspended = request.outer();
         services.reason = request.reason();
         Object result = null;

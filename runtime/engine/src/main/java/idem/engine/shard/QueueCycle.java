@@ -14,6 +14,12 @@ final class QueueCycle {
     /** This part of the last peak counts as nothing. */
     private static final int SHALLOW_DIVISOR = 5;
 
+    /** Or this part, where objects hold a round, since the next begins to arrive while they finish it. */
+    private static final int OVERLAPPING_DIVISOR = 3;
+
+    /** An object that waits for a future mostly holds the requests that it can't finish without it. This is a guess at their size. */
+    private static final long HELD_BYTES_PER_OBJECT = Long.getLong("idem.x.held", 2 << 10);
+
     private static final int MOST_CYCLES = 2;
     private static final long MOST_WAIT_NS = 10_000_000_000L;
 
@@ -25,12 +31,17 @@ final class QueueCycle {
     private final long largeBytes;
     private final long leastBytes;
     private long queuedBytes;
+
+    /** The part of those that objects are taken to hold. */
+    private long heldBytes;
+
     private long changedNs;
     private boolean falling;
 
     /** Whether the shard was restored, and may still be catching up. */
     private boolean replaying;
 
+    private int shallowDivisor = SHALLOW_DIVISOR;
     private long peakBytes;
 
     /** Queues up to this size are as good as at their last trough. */
@@ -54,13 +65,16 @@ final class QueueCycle {
         troughNs = nowNs;
     }
 
-    void observe(long bytes, long nowNs) {
+    void observe(long bytesInQueues, int awaitingObjects, long nowNs) {
+        heldBytes = HELD_BYTES_PER_OBJECT * awaitingObjects;
+        shallowDivisor = heldBytes > leastBytes ? OVERLAPPING_DIVISOR : shallowDivisor;
+        long bytes = bytesInQueues + heldBytes;
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
         falling = bytes < queuedBytes;
         queuedBytes = bytes;
         peakBytes = Math.max(peakBytes, bytes);
-        if (peakBytes > 2 * lowBytes && bytes <= peakBytes / SHALLOW_DIVISOR) {
-            lowBytes = Math.max(leastBytes, peakBytes / SHALLOW_DIVISOR);
+        if (peakBytes > 2 * lowBytes && bytes <= peakBytes / shallowDivisor) {
+            lowBytes = Math.max(leastBytes, peakBytes / shallowDivisor);
             cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
             troughNs = nowNs;
             peakBytes = bytes;
@@ -73,8 +87,10 @@ final class QueueCycle {
         if (replaying && queuedBytes > largeBytes) {
             return nowNs - changedNs < MOST_STILL_NS && nowNs - calledNs < MOST_WAIT_NS;
         }
+        // What objects hold stands still until their future comes, which is for most of a cycle.
+        long mostStillNs = heldBytes > lowBytes ? MOST_STILL_NS : Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS);
         return queuedBytes > (falling ? leastBytes : lowBytes)
-                && nowNs - changedNs < Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS)
+                && nowNs - changedNs < mostStillNs
                 && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, MOST_WAIT_NS);
     }
 }

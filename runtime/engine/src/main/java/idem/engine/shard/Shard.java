@@ -297,7 +297,7 @@ public final class Shard {
         replays.review();
         slices.leave();
         checkpointer.reviewMoveStall();
-        queueCycle.observe(queuedBytes(), slices.enteredNs());
+        queueCycle.observe(queuedBytes(), parts.population.awaiting(), slices.enteredNs());
     }
 
     /** Gives up whatever is being stored. */

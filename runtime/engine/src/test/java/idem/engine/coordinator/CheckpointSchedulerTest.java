@@ -103,19 +103,12 @@ class CheckpointSchedulerTest {
 
     @Test
     void aRunWithHubsRestsLongerUnlessItsReplayGetsVeryLong() {
-        scheduler.setHubs(true, 1);
+        scheduler.setHubs(true);
         checkpoint(300, 10, 0.8);
         assertThat(restMs(sinceMs -> sinceMs / 2)).isEqualTo(6_000);
 
         checkpoint(300, 10, 0.8);
         assertThat(restMs(sinceMs -> sinceMs)).isEqualTo(5_000);
-    }
-
-    @Test
-    void butNotWhereNodesHaveOtherCoresToGoOnWith() {
-        scheduler.setHubs(true, 8);
-        checkpoint(300, 10, 0.8);
-        assertThat((300 + restMs(sinceMs -> sinceMs / 2) + 300) / 2).isEqualTo(1_700);
     }
 
     @Test

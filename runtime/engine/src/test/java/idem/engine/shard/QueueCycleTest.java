@@ -10,6 +10,7 @@ class QueueCycleTest {
     private final QueueCycle cycle = new QueueCycle(128 << 20);
     private long nowMs;
     private long calledMs;
+    private int awaitingObjects;
 
     @Test
     void queuesThatHaveNeverFallenAreNotWaitedFor() {
@@ -65,7 +66,7 @@ class QueueCycleTest {
 
     private boolean waitsAfter(long ms, long queuedMiB) {
         nowMs += ms;
-        cycle.observe(queuedMiB << 20, nowMs * MS);
+        cycle.observe(queuedMiB << 20, awaitingObjects, nowMs * MS);
         return cycle.isWorthWaiting(calledMs * MS, nowMs * MS);
     }
 }
