@@ -130,6 +130,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
+- [before-and-after-a-run](before-and-after-a-run.md): a time for each stage from the launch to the first result, and from the last result to the exit.
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
@@ -159,6 +160,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [finding-loops](finding-loops.md): how the first plain sums got into vectors with the same bits.
+- [a-node-of-many-cores](a-node-of-many-cores.md): why one node kept only half of its 32 cores busy.
 - [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.

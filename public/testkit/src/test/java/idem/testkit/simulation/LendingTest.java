@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
 import idem.engine.tasks.TaskLoan;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,21 @@ class LendingTest {
                 .forEach(seed -> assertThat(Simulation.run(subject, seed).violations())
                         .as("seed " + seed)
                         .isEmpty());
+    }
+
+    @Test
+    void idleWorkersRunTheirNodesTasksAndChangeNoResultUnderRandomFaults() {
+        Subject subject = Workload.sized(TasksTest.Paced.class, "steps=100", "lag=60", "work=300")
+                .subject();
+        List<Verdict> verdicts = LongStream.range(0, Long.getLong("idem.lending.schedules", 12))
+                .parallel()
+                .mapToObj(seed -> Simulation.run(subject, seed))
+                .toList();
+        assertThat(verdicts)
+                .filteredOn(verdict -> !verdict.violations().isEmpty())
+                .isEmpty();
+        assertThat(verdicts)
+                .anyMatch(verdict -> verdict.coverage().of("tasks run by another worker of their node") > 10);
     }
 
     private static Workload tasksOf(int words) {

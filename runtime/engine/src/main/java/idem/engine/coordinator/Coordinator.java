@@ -343,7 +343,9 @@ public final class Coordinator {
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
         boolean due =
                 seemsOver || now.epoch().isUrgent() || (!yields && (churn.wantsCheckpoint() || scheduler.isDue(nowNs)));
-        boolean mayMove = !results.isWithholding() && !(due && movedSinceCommit(now.course()));
+        // A move would begin the search for the end again.
+        boolean isEnding = seemsOver && termination.census().held() == 0;
+        boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.course()));
         boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);
