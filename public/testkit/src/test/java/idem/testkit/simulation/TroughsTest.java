@@ -32,7 +32,6 @@ public class TroughsTest {
     void norOfWhatObjectsHoldWhileTheyWaitForAFuture() throws Exception {
         Patch blind = Patch.result("idem/engine/serving/Population", "awaiting", new InsnNode(Opcodes.ICONST_0));
         long uncounted = PatchedIdem.<Long>run(List.of(blind), TroughsTest.class, "bytesPerCheckpointOfLocks");
-System.out.println("XX "+uncounted+" "+bytesPerCheckpointOfLocks());
         assertThat(bytesPerCheckpointOfLocks()).isLessThan(uncounted / 2);
     }
 
@@ -84,7 +83,7 @@ System.out.println("XX "+uncounted+" "+bytesPerCheckpointOfLocks());
 
         @Override
         public void wire(Wiring wiring) {
-            Tides.Moon moon = wiring.create("moon", Tides.Moon.class, () -> Tides.orbit(4 * LOCKS * DROPS));
+            Tides.Moon moon = wiring.create("moon", Tides.Moon.class, () -> Tides.orbit(2 * LOCKS * DROPS));
             Lock[] locks = new Lock[LOCKS];
             for (int i = 0; i < LOCKS; i++) {
                 locks[i] = wiring.create("lock-" + i, Lock.class, new Chamber());
@@ -92,7 +91,7 @@ System.out.println("XX "+uncounted+" "+bytesPerCheckpointOfLocks());
             Publisher levels = wiring.publisher("level-*");
             wiring.create("sea", Floods.Source.class, () -> {
                         Random random = new Random(1);
-                        for (int round = 0; round < 8; round++) {
+                        for (int round = 0; round < 16; round++) {
                             Future<Long> orbit = moon.orbit();
                             List<Future<Long>> drained = new ArrayList<>();
                             for (Lock lock : locks) {

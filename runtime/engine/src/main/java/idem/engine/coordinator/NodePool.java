@@ -104,10 +104,6 @@ final class NodePool {
         return coresByNode;
     }
 
-    int coresPerNode() {
-        return Math.max(1, liveCores / Math.max(1, live.size()));
-    }
-
     /** A lone node must replay its own shards, once it is back. */
     int coresAfterLosing(int node) {
         int own = coresByNode.getOrDefault(node, 1);
