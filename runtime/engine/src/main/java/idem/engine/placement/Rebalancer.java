@@ -32,6 +32,9 @@ public final class Rebalancer {
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;
 
+    /** Where moves are dear, those that only even the cores come this far apart, and so take about a twentieth of the run. */
+    private static final long BALANCING_GAP_NS = 20_000_000_000L;
+
     /** The share of its time for which a run waits is known no better than this. */
     private static final double WAITING_DOUBT = 0.1;
 
@@ -80,6 +83,7 @@ public final class Rebalancer {
     private long measuredNs;
     private long searchDueNs;
     private long settledNs;
+    private long balancedNs;
     private double waitSeconds;
     private boolean sized;
     private boolean outgrewNode;
@@ -96,6 +100,7 @@ public final class Rebalancer {
         stallSeconds = new double[shards];
         measuredNs = nowNs;
         settledNs = nowNs;
+        balancedNs = nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
 
@@ -239,6 +244,9 @@ public final class Rebalancer {
         if (!relief.isEmpty()) {
             return relief;
         }
+        if (nowNs - balancedNs < BALANCING_GAP_NS && areMovesDear(willing)) {
+            return Map.of();
+        }
         // Shards are not brought together before their sizes are known, nor once that has misled.
         var now = new Assignment(forecast);
         waitSeconds = (sized || isGathered(owners))
@@ -248,7 +256,14 @@ public final class Rebalancer {
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
         PlacementProblem relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
-        return moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
+        Map<Integer, Integer> moves = moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
+        balancedNs = moves.isEmpty() ? balancedNs : nowNs;
+        return moves;
+    }
+
+    /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
+    private boolean areMovesDear(List<Member> willing) {
+        return new Dedication(line, willing.size()).isInForce() && willing.stream().allMatch(member -> member.cores() > 1);
     }
 
     /**
