@@ -66,8 +66,7 @@ public class TroughsTest {
 
     private static Script scriptOf(Class<? extends Program> program) {
         var settings = new HostSettings(1, 5 << 20, new Tuning(MS, 64, 4 << 20, false));
-        return new Script(
-                Workload.sized(program), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+        return new Script(Workload.sized(program), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
     }
 
     /** Many objects each take in a round at once, and then hold it until a future comes. */
@@ -101,10 +100,10 @@ public class TroughsTest {
                                 drained.add(lock.drain(orbit));
                             }
                             long sum = 0;
-for (Future<Long> level : drained) {
-sum += level.get();
-}
-levels.publish("level-" + round, Long.toString(sum));
+                            for (Future<Long> level : drained) {
+                                sum += level.get();
+                            }
+                            levels.publish("level-" + round, Long.toString(sum));
                         }
                     })
                     .start();

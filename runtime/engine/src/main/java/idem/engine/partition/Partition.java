@@ -45,7 +45,13 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
                     .filter(object -> roles.roles()[object] == role)
                     .toArray();
             int count = Math.min(order.length, role.mostShards(wantedShards));
-            cut(graph, new LocalityOrder(order, walk.depths()), shardOf, shards, count, roles.joinsMerges() && role == Role.WORKER ? WIDE_SLACK_DIVISOR : SLACK_DIVISOR);
+            cut(
+                    graph,
+                    new LocalityOrder(order, walk.depths()),
+                    shardOf,
+                    shards,
+                    count,
+                    roles.joinsMerges() && role == Role.WORKER ? WIDE_SLACK_DIVISOR : SLACK_DIVISOR);
             shards = Math.max(wantedShards, shards + count);
         }
         PlacementOrder line = PlacementOrder.of(roles, walk, shardOf, shards, nodes);
@@ -57,7 +63,8 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
         return shards >= wantedShards ? this : new Partition(wantedShards, shardOf, PlacementOrder.EMPTY);
     }
 
-    private static void cut(Graph graph, LocalityOrder walk, int[] shardOf, int firstShard, int shards, int slackDivisor) {
+    private static void cut(
+            Graph graph, LocalityOrder walk, int[] shardOf, int firstShard, int shards, int slackDivisor) {
         int[] order = walk.order();
         long[] weightBefore = new long[order.length + 1];
         for (int i = 0; i < order.length; i++) {
@@ -65,7 +72,9 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
         }
         int start = 0;
         for (int shard = 0; start < order.length; shard++) {
-            int end = shard == shards - 1 ? order.length : nextCut(walk, weightBefore, start, shards - shard, slackDivisor);
+            int end = shard == shards - 1
+                    ? order.length
+                    : nextCut(walk, weightBefore, start, shards - shard, slackDivisor);
             for (; start < end; start++) {
                 shardOf[order[start]] = firstShard + shard;
             }

@@ -53,8 +53,7 @@ record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
         }
 
         int mostShards(int workerShards) {
-            return Math.ceilDiv(
-                    workerShards, workerShardsEach);
+            return Math.ceilDiv(workerShards, workerShardsEach);
         }
     }
 
@@ -107,8 +106,7 @@ record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
                 })
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
-        if (2 * feeders < graph.size()
-                || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
+        if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
             Arrays.fill(merges, -1);
         }
         return merges;

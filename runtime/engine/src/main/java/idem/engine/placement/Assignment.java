@@ -118,8 +118,7 @@ final class Assignment {
      */
     double contention(int node, PlacementProblem.Shard needs) {
         // A hub sets the pace, so it needs a fast node more than an idle one.
-        return needs.work() * share(node, needs.hub() ? needs.work() : 0)
-                + links.contention(node, needs.bandwidth());
+        return needs.work() * share(node, needs.hub() ? needs.work() : 0) + links.contention(node, needs.bandwidth());
     }
 
     double pressure(int node) {

@@ -34,8 +34,9 @@ final class LinkLoads {
                 .distinct()
                 .map(node -> nodes.get(node).cores())
                 .sum();
-        Bandwidth total =
-                forecast.shards().stream().map(PlacementProblem.Shard::bandwidth).reduce(Bandwidth.NONE, Bandwidth::plus);
+        Bandwidth total = forecast.shards().stream()
+                .map(PlacementProblem.Shard::bandwidth)
+                .reduce(Bandwidth.NONE, Bandwidth::plus);
         meanShare = total.cores() / Math.max(1, usedCores);
     }
 
@@ -66,7 +67,8 @@ final class LinkLoads {
     boolean wouldRelieve(int node, Bandwidth needs) {
         return exceeds(node, loads[node].coresAlong(needs), 1)
                 && needs.cores() > 0
-                && needs.cores() < (OVERLOADED - FULL) * meanShare * nodes.get(node).cores();
+                && needs.cores()
+                        < (OVERLOADED - FULL) * meanShare * nodes.get(node).cores();
     }
 
     private boolean exceeds(int node, double cores, double timesMean) {

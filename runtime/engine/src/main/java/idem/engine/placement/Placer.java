@@ -156,12 +156,15 @@ final class Placer {
         List<Integer> candidates = IntStream.range(0, shards.size())
                 .filter(shard -> links.isOverloaded(shards.get(shard).node()))
                 .boxed()
-                .sorted(Comparator.comparingDouble(shard -> -shards.get(shard).bandwidth().cores()))
+                .sorted(Comparator.comparingDouble(
+                        shard -> -shards.get(shard).bandwidth().cores()))
                 .toList();
         List<Integer> leaving = new ArrayList<>();
         for (int shard : candidates) {
             PlacementProblem.Shard needs = shards.get(shard);
-            if (!needs.hub() && needs.stallSeconds() < Assignment.HORIZON_SECONDS && links.wouldRelieve(needs.node(), needs.bandwidth())) {
+            if (!needs.hub()
+                    && needs.stallSeconds() < Assignment.HORIZON_SECONDS
+                    && links.wouldRelieve(needs.node(), needs.bandwidth())) {
                 links.remove(needs.node(), needs.bandwidth());
                 leaving.add(shard);
             }

@@ -263,7 +263,8 @@ public final class Rebalancer {
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
     private boolean areMovesDear(List<Member> willing) {
-        return new Dedication(line, willing.size()).isInForce() && willing.stream().allMatch(member -> member.cores() > 1);
+        return new Dedication(line, willing.size()).isInForce()
+                && willing.stream().allMatch(member -> member.cores() > 1);
     }
 
     /**

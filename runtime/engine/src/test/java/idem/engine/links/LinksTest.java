@@ -15,8 +15,8 @@ class LinksTest {
 
     private final Recorder network = new Recorder();
     private long nowNs;
-    private final Links sender = linksOf(0);
-    private final Links receiver = linksOf(RECEIVER);
+    private final Links sender = linksOf(0, 1);
+    private final Links receiver = linksOf(RECEIVER, 1);
 
     @Test
     void aSmallBatchIsStoredWithoutAskingButOnlyOnce() {
@@ -73,6 +73,20 @@ class LinksTest {
         assertThat(sender.slicesPerTurn()).isOne();
     }
 
+    @Test
+    void aNodeOfMoreCoresSendsMoreBeforeItNeedsAnAck() {
+        assertThat(List.of(1, 2, 32)).map(this::windowsSentUnacked).containsExactly(1, 2, 4);
+    }
+
+    private int windowsSentUnacked(int cores) {
+        Links links = linksOf(0, cores);
+        for (int batch = 0; batch < 8; batch++) {
+            links.send(RECEIVER, new Batch(new byte[OutLink.WINDOW_BYTES], List.of()));
+        }
+        links.endTurn();
+        return network.take().size();
+    }
+
     private void assertAsks(int epoch) {
         assertThat(checkpoint(epoch))
                 .extracting(packet -> PacketKind.of(packet.bytes()))
@@ -102,8 +116,8 @@ class LinksTest {
         return packets;
     }
 
-    private Links linksOf(int shard) {
+    private Links linksOf(int shard, int cores) {
         var coalescer = new WriteCoalescer(OWNERS.get(shard).node(), network, _ -> false, () -> nowNs);
-        return new Links(shard, OWNERS, 0, coalescer, new Pages(), 1, new RunClock(() -> nowNs), () -> nowNs);
+        return new Links(shard, OWNERS, 0, coalescer, new Pages(), cores, new RunClock(() -> nowNs), () -> nowNs);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +43,16 @@ class DealTest {
         if (nodes >= 600) {
             assertThat(workers[owners[partition.shardOf()[0]]]).isZero();
         }
+    }
+
+    @Test
+    void centralShardsStartApartThoughOneNodeHasRoomForThem() {
+        int nodes = 16;
+        List<int[]> graph = Graphs.scatterAndMerge(DISPATCHERS, WORKERS, MERGES);
+        Partition partition = Partition.of(graph, 16 * nodes, nodes);
+
+        int[] owners = new ModelRun(nodes, partition.shards(), 1, partition.line()).owners;
+
+        assertThat(owners[partition.shardOf()[0]]).isNotEqualTo(owners[partition.shardOf()[graph.size() - 1]]);
     }
 }
