@@ -82,7 +82,7 @@ final class CheckpointScheduler {
 
     /** Hears whether the run is so large that some of its hubs have machines to themselves. */
     void setHubs(boolean dedicated) {
-        restWithHubsNs = dedicated ? Long.getLong("idem.x.rest", LEAST_REST_WITH_HUBS_NS) : 0;
+        restWithHubsNs = dedicated ? LEAST_REST_WITH_HUBS_NS : 0;
     }
 
     void called(long nowNs) {

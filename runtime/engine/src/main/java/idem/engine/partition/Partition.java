@@ -44,7 +44,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
             int[] order = Arrays.stream(walk.order())
                     .filter(object -> roles.roles()[object] == role)
                     .toArray();
-            int count = Math.min(order.length, role.mostShards(wantedShards));
+            int count = Math.min(order.length, roles.mostShards(role, wantedShards));
             cut(
                     graph,
                     new LocalityOrder(order, walk.depths()),

@@ -40,7 +40,7 @@ record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
     enum Role {
         WORKER(1),
         /** The only sender of objects that have mostly gone to be with their merges. */
-        DISPATCHER(6),
+        DISPATCHER(8),
         /** A few calls upstream or downstream of most of the graph, like a source of events or a final total. */
         CENTRAL(16),
         /** With far more senders than is usual, or with receivers enough to fill several shards. */
@@ -51,10 +51,11 @@ record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
         Role(int workerShardsEach) {
             this.workerShardsEach = workerShardsEach;
         }
+    }
 
-        int mostShards(int workerShards) {
-            return Math.ceilDiv(workerShards, workerShardsEach);
-        }
+    /** Dispatchers whose requests are nearly all that crosses get twice their usual shards, which halves their turns and replays. */
+    int mostShards(Role role, int workerShards) {
+        return Math.ceilDiv((joinsMerges && role == Role.DISPATCHER ? 2 : 1) * workerShards, role.workerShardsEach);
     }
 
     static Roles of(Graph graph, int shards, int nodes) {

@@ -2,6 +2,9 @@ package idem.engine.placement;
 
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Span;
+import idem.engine.trace.WaitKind;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,23 +15,36 @@ import java.util.stream.IntStream;
  * now and then is half idle, and yet ends every round last.
  */
 final class Bottlenecks {
-    private static final double MEMORY_NS = 3e9;
+    /**
+     * How much waiting convicts a node.
+     *
+     * @param longestCountedUs a longer wait is mostly a lost packet, a checkpoint or cold code, and says no more about the next round
+     * @param share of dozens of nodes, one that has this much of the waiting is there by no chance
+     */
+    private record Rule(double memoryNs, long longestCountedUs, double share) {
+        /** So that a few early results convict nobody. */
+        double leastTotalUs() {
+            return 2 * memoryNs / 1_000;
+        }
+    }
 
-    /** A longer wait is mostly a lost packet, a checkpoint or cold code, and says no more about the next round than this does. */
-    private static final long LONGEST_COUNTED_US = 60_000;
+    private static final Rule USUAL = new Rule(3e9, 60_000, 0.15);
 
-    /** Of dozens of nodes, one that has this share of the waiting is there by no chance. */
-    private static final double SHARE = 0.15;
+    /** Larger machines have longer rounds, and more to lose by a wrong move. See journal/what-million-waits-for.md. */
+    private static final Rule ON_SEVERAL_CORES = new Rule(6e9, 450_000, 0.28);
 
-    /** So that a few early results convict nobody. */
-    private static final double LEAST_TOTAL_US = 6e6;
+    /** These say nothing of a node's speed. */
+    private static final Set<WaitKind> RECOVERY =
+            EnumSet.of(WaitKind.FAILOVER, WaitKind.UNTRACED, WaitKind.FETCH, WaitKind.RESTORE, WaitKind.REPLAY);
 
+    private final Rule rule;
     private final Map<Integer, Double> waitedUsByNode = new TreeMap<>();
     private double totalUs;
     private long heardNs;
     private long publishedUs;
 
-    Bottlenecks(long nowNs) {
+    Bottlenecks(boolean severalCores, long nowNs) {
+        rule = severalCores ? ON_SEVERAL_CORES : USUAL;
         heardNs = nowNs;
     }
 
@@ -39,13 +55,13 @@ final class Bottlenecks {
             return;
         }
         publishedUs = trace.publishedUs();
-        double kept = Math.exp((double) (heardNs - nowNs) / MEMORY_NS);
+        double kept = Math.exp((double) (heardNs - nowNs) / rule.memoryNs);
         heardNs = nowNs;
         waitedUsByNode.replaceAll((_, us) -> kept * us);
         waitedUsByNode.values().removeIf(us -> us < 1_000);
         totalUs = kept * totalUs + (double) (trace.publishedUs() - trace.startUs());
         for (Span span : trace.spans()) {
-            double us = (double) Math.min(span.lengthUs(), LONGEST_COUNTED_US);
+            double us = RECOVERY.contains(span.kind()) ? 0 : (double) Math.min(span.lengthUs(), rule.longestCountedUs);
             IntStream.of(span.node(), span.fromNode())
                     .filter(node -> node != Span.NO_NODE)
                     .distinct()
@@ -55,7 +71,7 @@ final class Bottlenecks {
 
     List<Integer> nodes() {
         return waitedUsByNode.entrySet().stream()
-                .filter(waited -> waited.getValue() > SHARE * Math.max(totalUs, LEAST_TOTAL_US))
+                .filter(waited -> waited.getValue() > rule.share * Math.max(totalUs, rule.leastTotalUs()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

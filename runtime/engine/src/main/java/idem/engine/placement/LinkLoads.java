@@ -63,12 +63,15 @@ final class LinkLoads {
         return exceeds(node, loads[node].cores(), OVERLOADED);
     }
 
-    /** Says whether a shard adds to what fills its node's link, and is too small to overload an ordinary one. */
+    /** Says whether a shard adds to what fills its node's link, and is not heavy. */
     boolean wouldRelieve(int node, Bandwidth needs) {
         return exceeds(node, loads[node].coresAlong(needs), 1)
-                && needs.cores() > 0
-                && needs.cores()
-                        < (OVERLOADED - FULL) * meanShare * nodes.get(node).cores();
+                && needs.cores() > 0 && !isHeavy(node, needs);
+    }
+
+    /** Says whether one shard could overload a link that is already full. */
+    boolean isHeavy(int node, Bandwidth needs) {
+        return needs.cores() >= (OVERLOADED - FULL) * meanShare * nodes.get(node).cores();
     }
 
     private boolean exceeds(int node, double cores, double timesMean) {

@@ -4,6 +4,7 @@ import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -153,8 +154,15 @@ final class Placer {
         var links = new LinkLoads(forecast);
         List<PlacementProblem.Shard> shards = forecast.shards();
         shards.forEach(shard -> links.add(shard.node(), shard.bandwidth()));
+        // Without a heavy hub, a link mostly seems overloaded because a replay has just sent its output again.
+        var crowded = new BitSet();
+        shards.stream()
+                .filter(shard -> shard.hub() && links.isHeavy(shard.node(), shard.bandwidth()))
+                .mapToInt(PlacementProblem.Shard::node)
+                .filter(links::isOverloaded)
+                .forEach(crowded::set);
         List<Integer> candidates = IntStream.range(0, shards.size())
-                .filter(shard -> links.isOverloaded(shards.get(shard).node()))
+                .filter(shard -> crowded.get(shards.get(shard).node()))
                 .boxed()
                 .sorted(Comparator.comparingDouble(
                         shard -> -shards.get(shard).bandwidth().cores()))

@@ -90,7 +90,7 @@ public final class Rebalancer {
 
     public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
         this.line = line;
-        bottlenecks = new Bottlenecks(nowNs);
+        bottlenecks = new Bottlenecks(haveSeveralCores(members), nowNs);
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
         traffic = new Traffic[shards];
@@ -264,7 +264,11 @@ public final class Rebalancer {
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
     private boolean areMovesDear(List<Member> willing) {
         return new Dedication(line, willing.size()).isInForce()
-                && willing.stream().allMatch(member -> member.cores() > 1);
+                && haveSeveralCores(willing);
+    }
+
+    private static boolean haveSeveralCores(List<Member> members) {
+        return members.stream().allMatch(member -> member.cores() > 1);
     }
 
     /**
@@ -289,8 +293,7 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Leaves each bottleneck only its heaviest shards, one for each core. That helps whether the machine is to blame or they are. A
-     * larger machine also keeps those that would only send it their requests from elsewhere. */
+    /** Takes shards from the bottlenecks, and from nodes whose links are overloaded. */
     private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem forecast) {
         var dedication = new Dedication(line, willing.size());
         if (!dedication.isInForce() || outgrewNode) {
@@ -300,15 +303,7 @@ public final class Rebalancer {
         List<Integer> found = bottlenecks.nodes();
         for (Member member : willing) {
             if (found.contains(member.node()) && relieved.size() < willing.size() / NODES_PER_RELIEVED) {
-                List<Integer> leaving = IntStream.range(0, owners.length)
-                        .filter(shard -> owners[shard] == member.node())
-                        .boxed()
-                        .sorted(Comparator.comparing(dedication::covers)
-                                .thenComparingDouble(loads::coresOf)
-                                .reversed())
-                        .skip(member.cores())
-                        .filter(shard -> !isTied(shard, member))
-                        .toList();
+                List<Integer> leaving = toShed(member, owners, dedication);
                 if (!leaving.isEmpty()) {
                     relieved.add(member.node());
                     leaving.forEach(shard -> staying[shard] = NOWHERE);
@@ -319,6 +314,23 @@ public final class Rebalancer {
         return Arrays.equals(owners, staying)
                 ? Map.of()
                 : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+    }
+
+    /**
+     * Leaves a bottleneck a shard for each core. With one core that is its heaviest, which helps whether the machine is to blame or the shard
+     * is. A larger machine is mostly short of link, so it keeps its hubs and its lightest.
+     */
+    private List<Integer> toShed(Member member, int[] owners, Dedication dedication) {
+        Comparator<Integer> byWeight = Comparator.comparingDouble(loads::coresOf);
+        Comparator<Integer> keptLast = member.cores() == 1
+                ? byWeight
+                : Comparator.<Integer, Boolean>comparing(shard -> shard >= line.firstHub()).thenComparing(byWeight.reversed());
+        return IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == member.node() && !isTied(shard, member))
+                .boxed()
+                .sorted(Comparator.comparing(dedication::covers).thenComparing(keptLast).reversed())
+                .skip(member.cores())
+                .toList();
     }
 
     /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */

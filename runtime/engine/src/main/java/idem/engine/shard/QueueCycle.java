@@ -18,10 +18,13 @@ final class QueueCycle {
     private static final int OVERLAPPING_DIVISOR = 3;
 
     /** An object that waits for a future mostly holds the requests that it can't finish without it. This is a guess at their size. */
-    private static final long HELD_BYTES_PER_OBJECT = Long.getLong("idem.x.held", 2 << 10);
+    private static final long HELD_BYTES_PER_OBJECT = 2 << 10;
 
     private static final int MOST_CYCLES = 2;
     private static final long MOST_WAIT_NS = 10_000_000_000L;
+
+    /** Rounds that overlap may have no trough at all. */
+    private static final long MOST_OVERLAPPING_WAIT_NS = 1_500_000_000;
 
     /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
     private static final int STILL_DIVISOR = 2;
@@ -41,7 +44,9 @@ final class QueueCycle {
     /** Whether the shard was restored, and may still be catching up. */
     private boolean replaying;
 
-    private int shallowDivisor = SHALLOW_DIVISOR;
+    /** Whether its objects have ever held much. */
+    private boolean overlaps;
+
     private long peakBytes;
 
     /** Queues up to this size are as good as at their last trough. */
@@ -67,7 +72,8 @@ final class QueueCycle {
 
     void observe(long bytesInQueues, int awaitingObjects, long nowNs) {
         heldBytes = HELD_BYTES_PER_OBJECT * awaitingObjects;
-        shallowDivisor = heldBytes > leastBytes ? OVERLAPPING_DIVISOR : shallowDivisor;
+        overlaps |= heldBytes > leastBytes;
+        int shallowDivisor = overlaps ? OVERLAPPING_DIVISOR : SHALLOW_DIVISOR;
         long bytes = bytesInQueues + heldBytes;
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
         falling = bytes < queuedBytes;
@@ -91,6 +97,6 @@ final class QueueCycle {
         long mostStillNs = heldBytes > lowBytes ? MOST_STILL_NS : Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS);
         return queuedBytes > (falling ? leastBytes : lowBytes)
                 && nowNs - changedNs < mostStillNs
-                && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, MOST_WAIT_NS);
+                && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
     }
 }

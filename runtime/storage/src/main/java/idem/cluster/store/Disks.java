@@ -167,10 +167,10 @@ final class Disks {
     }
 
     private int copysetsOf(int disk) {
-        return transport.grid().isLarge() || Boolean.getBoolean("idem.x.noscatter")
+        return transport.grid().isLarge()
                 ? 1
                 : Math.clamp(
-                        view().liveList.size() / Integer.getInteger("idem.x.per", DISKS_PER_COPYSET),
+                        view().liveList.size() / DISKS_PER_COPYSET,
                         1,
                         Math.max(1, directory.coresOf(disk)));
     }
