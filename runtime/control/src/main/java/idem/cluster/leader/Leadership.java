@@ -54,6 +54,7 @@ public final class Leadership implements BlobCatalogue {
     private final Coordinators coordinators;
     private final RunQueue queue;
     private final RunRewirer rewirer;
+    private final MissingTwins missingTwins;
     private final RunHandler runs;
     private final DeletionHandler deletions;
     private final AccessHandler access;
@@ -107,6 +108,7 @@ public final class Leadership implements BlobCatalogue {
         var indexes = new VoterIndexes(seats, calls);
         var buildCalls = new BuildCalls(term, calls);
         this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
+        this.missingTwins = new MissingTwins(term, buildCalls, replicationCheck);
         var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
                 term, clock, seats, indexes, queue, coordinators, rewirer, replicationCheck, confirmations, planCheck);
@@ -141,6 +143,7 @@ public final class Leadership implements BlobCatalogue {
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
             rewirer.tick(ledger, clock.millis());
+            missingTwins.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis());
         }
         runs.tick(ledger);
@@ -176,7 +179,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Cancel cancel -> runs.cancel(cancel.run());
             case Request.Delete delete -> deletions.delete(delete.identity());
             case Request.Hold hold -> deletions.hold(hold);
-            case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs()));
+            case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs(), retain.awaitsArchive()));
+            case Request.Archived archived -> deletions.noteArchived(archived.identities());
             case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
@@ -348,6 +352,7 @@ public final class Leadership implements BlobCatalogue {
                         .toList(),
                 ledger.deletions().tombstones().numbers(),
                 ledger.deletions().rule().keepMs(),
+                ledger.deletions().rule().awaitsArchive(),
                 ledger.roster().lineage(),
                 ledger.version()));
     }

@@ -4,9 +4,9 @@ import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Span;
 import idem.engine.trace.WaitKind;
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 

@@ -65,13 +65,13 @@ final class LinkLoads {
 
     /** Says whether a shard adds to what fills its node's link, and is not heavy. */
     boolean wouldRelieve(int node, Bandwidth needs) {
-        return exceeds(node, loads[node].coresAlong(needs), 1)
-                && needs.cores() > 0 && !isHeavy(node, needs);
+        return exceeds(node, loads[node].coresAlong(needs), 1) && needs.cores() > 0 && !isHeavy(node, needs);
     }
 
     /** Says whether one shard could overload a link that is already full. */
     boolean isHeavy(int node, Bandwidth needs) {
-        return needs.cores() >= (OVERLOADED - FULL) * meanShare * nodes.get(node).cores();
+        return needs.cores()
+                >= (OVERLOADED - FULL) * meanShare * nodes.get(node).cores();
     }
 
     private boolean exceeds(int node, double cores, double timesMean) {

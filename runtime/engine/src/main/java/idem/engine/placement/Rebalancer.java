@@ -263,8 +263,7 @@ public final class Rebalancer {
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
     private boolean areMovesDear(List<Member> willing) {
-        return new Dedication(line, willing.size()).isInForce()
-                && haveSeveralCores(willing);
+        return new Dedication(line, willing.size()).isInForce() && haveSeveralCores(willing);
     }
 
     private static boolean haveSeveralCores(List<Member> members) {
@@ -324,11 +323,14 @@ public final class Rebalancer {
         Comparator<Integer> byWeight = Comparator.comparingDouble(loads::coresOf);
         Comparator<Integer> keptLast = member.cores() == 1
                 ? byWeight
-                : Comparator.<Integer, Boolean>comparing(shard -> shard >= line.firstHub()).thenComparing(byWeight.reversed());
+                : Comparator.<Integer, Boolean>comparing(shard -> shard >= line.firstHub())
+                        .thenComparing(byWeight.reversed());
         return IntStream.range(0, owners.length)
                 .filter(shard -> owners[shard] == member.node() && !isTied(shard, member))
                 .boxed()
-                .sorted(Comparator.comparing(dedication::covers).thenComparing(keptLast).reversed())
+                .sorted(Comparator.comparing(dedication::covers)
+                        .thenComparing(keptLast)
+                        .reversed())
                 .skip(member.cores())
                 .toList();
     }

@@ -97,6 +97,7 @@ final class QueueCycle {
         long mostStillNs = heldBytes > lowBytes ? MOST_STILL_NS : Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS);
         return queuedBytes > (falling ? leastBytes : lowBytes)
                 && nowNs - changedNs < mostStillNs
-                && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
+                && nowNs - calledNs
+                        < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
     }
 }

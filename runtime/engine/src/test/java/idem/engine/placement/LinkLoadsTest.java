@@ -78,7 +78,9 @@ class LinkLoadsTest {
         coresOf = shard -> shard == heavy ? 0.3 : 0.1;
 
         assertThat(runWaitingFor(WaitKind.REPLAY, 8)).isEmpty();
-        assertThat(runWaitingFor(WaitKind.NETWORK, 8)).hasSize(WORKERS / NODES - 8).containsKey(heavy);
+        assertThat(runWaitingFor(WaitKind.NETWORK, 8))
+                .hasSize(WORKERS / NODES - 8)
+                .containsKey(heavy);
     }
 
     /** Results come four a second, and each has waited for the busy node for most of its half second. */
@@ -88,7 +90,8 @@ class LinkLoadsTest {
             long startUs = nowNs / 1_000 + 250_000L * (result % 4);
             long endUs = startUs + 500_000;
             var wait = new Span(kind, BUSY_NODE, Span.NO_NODE, "", "", startUs, endUs, 300_000);
-            rebalancer.hear(new ResultTrace("", kind, Span.NO_NODE, startUs, List.of(wait), Map.of(), 0, endUs, endUs), nowNs);
+            rebalancer.hear(
+                    new ResultTrace("", kind, Span.NO_NODE, startUs, List.of(wait), Map.of(), 0, endUs, endUs), nowNs);
             moves.putAll(run(result % 4 == 3 ? 1 : 0));
         }
         return moves;

@@ -169,10 +169,7 @@ final class Disks {
     private int copysetsOf(int disk) {
         return transport.grid().isLarge()
                 ? 1
-                : Math.clamp(
-                        view().liveList.size() / DISKS_PER_COPYSET,
-                        1,
-                        Math.max(1, directory.coresOf(disk)));
+                : Math.clamp(view().liveList.size() / DISKS_PER_COPYSET, 1, Math.max(1, directory.coresOf(disk)));
     }
 
     /**
