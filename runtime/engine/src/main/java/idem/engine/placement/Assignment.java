@@ -54,6 +54,7 @@ final class Assignment {
     private final double[] work;
     private final double[] heaviest;
     private final long[] bytes;
+    private final LinkLoads links;
     /** By node: the batches a second that each of its shards can be expected to exchange with the others by chance. */
     private final double[] looseRate;
 
@@ -73,6 +74,7 @@ final class Assignment {
         work = new double[forecast.nodes().size()];
         heaviest = new double[work.length];
         bytes = new long[work.length];
+        links = new LinkLoads(forecast);
         looseRate = new double[work.length];
         forecast.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
         forecast.shards().forEach(_ -> edges.add(new ArrayList<>()));
@@ -110,6 +112,15 @@ final class Assignment {
         return (work[node] + moreWork) * means.slowness() / means.cores();
     }
 
+    /**
+     * Says how busy a node is with what a shard needs: its cores, and each direction of its link, weighed by the shard's need of each. To
+     * choose the least keeps the sum of the squares of all those loads lowest.
+     */
+    double contention(int node, PlacementProblem.Shard needs) {
+        // A hub sets the pace, so it needs a fast node more than an idle one.
+        return needs.work() * share(node, needs.hub() ? needs.work() : 0) + links.contention(node, needs.bandwidth());
+    }
+
     double pressure(int node) {
         return pressure(node, 0, heaviest[node]);
     }
@@ -143,6 +154,7 @@ final class Assignment {
         work[node] += forecast.shards().get(shard).work();
         heaviest[node] = Math.max(heaviest[node], forecast.shards().get(shard).cores());
         bytes[node] += forecast.shards().get(shard).bytes();
+        links.add(node, forecast.shards().get(shard).bandwidth());
     }
 
     /** Moves every shard to the node that has most of the work. Says whether they fit there, and would be worth weighing. */
@@ -264,6 +276,7 @@ final class Assignment {
         private double pricedWork;
         private double rate;
         private long stateBytes;
+        private Bandwidth bandwidth = Bandwidth.NONE;
 
         Departure(List<Integer> shards) {
             this.shards = shards;
@@ -286,6 +299,7 @@ final class Assignment {
                 workByOrigin.merge(needs.node(), needs.work(), Double::sum);
                 pricedWork += needs.work() + price;
                 stateBytes += needs.bytes();
+                bandwidth = bandwidth.plus(needs.bandwidth());
                 ratesByNode.merge(needs.node(), looseRate[needs.node()], Double::sum);
                 rate += looseRate[needs.node()];
                 for (Edge edge : edges.get(shard)) {
@@ -303,7 +317,9 @@ final class Assignment {
         }
 
         double costAfter(int to) {
-            if (to == from || !hasRoom(to, stateBytes)) {
+            // Shards that are being gathered take their bytes off the links.
+            boolean fitsLink = forecast.waitSeconds() > 0 || links.hasRoom(to, bandwidth);
+            if (to == from || !hasRoom(to, stateBytes) || !fitsLink) {
                 return Double.POSITIVE_INFINITY;
             }
             double others = powers - power(from, 0, heaviest[from]) - power(to, 0, heaviest[to]);
@@ -321,6 +337,8 @@ final class Assignment {
             heaviest[to] = heaviestOn(to);
             bytes[from] -= stateBytes;
             bytes[to] += stateBytes;
+            links.remove(from, bandwidth);
+            links.add(to, bandwidth);
             crossing += rateWith(from) - rateWith(to);
             for (int shard : shards) {
                 nodeOf[shard] = to;

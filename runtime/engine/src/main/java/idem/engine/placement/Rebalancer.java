@@ -32,6 +32,9 @@ public final class Rebalancer {
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;
 
+    /** Where moves are dear, those that only even the cores come this far apart, and so take about a twentieth of the run. */
+    private static final long BALANCING_GAP_NS = 20_000_000_000L;
+
     /** The share of its time for which a run waits is known no better than this. */
     private static final double WAITING_DOUBT = 0.1;
 
@@ -80,13 +83,14 @@ public final class Rebalancer {
     private long measuredNs;
     private long searchDueNs;
     private long settledNs;
+    private long balancedNs;
     private double waitSeconds;
     private boolean sized;
     private boolean outgrewNode;
 
     public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
         this.line = line;
-        bottlenecks = new Bottlenecks(nowNs);
+        bottlenecks = new Bottlenecks(haveSeveralCores(members), nowNs);
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
         traffic = new Traffic[shards];
@@ -96,6 +100,7 @@ public final class Rebalancer {
         stallSeconds = new double[shards];
         measuredNs = nowNs;
         settledNs = nowNs;
+        balancedNs = nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
 
@@ -235,9 +240,12 @@ public final class Rebalancer {
         if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(forecast), willing);
         }
-        Map<Integer, Integer> relief = relieve(owners, willing);
+        Map<Integer, Integer> relief = relieve(owners, willing, forecast);
         if (!relief.isEmpty()) {
             return relief;
+        }
+        if (nowNs - balancedNs < BALANCING_GAP_NS && areMovesDear(willing)) {
+            return Map.of();
         }
         // Shards are not brought together before their sizes are known, nor once that has misled.
         var now = new Assignment(forecast);
@@ -248,7 +256,18 @@ public final class Rebalancer {
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
         PlacementProblem relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
-        return moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
+        Map<Integer, Integer> moves = moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
+        balancedNs = moves.isEmpty() ? balancedNs : nowNs;
+        return moves;
+    }
+
+    /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
+    private boolean areMovesDear(List<Member> willing) {
+        return new Dedication(line, willing.size()).isInForce() && haveSeveralCores(willing);
+    }
+
+    private static boolean haveSeveralCores(List<Member> members) {
+        return members.stream().allMatch(member -> member.cores() > 1);
     }
 
     /**
@@ -273,8 +292,8 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Leaves each bottleneck only its heaviest shards, one for each core. That helps whether the machine is to blame or they are. */
-    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing) {
+    /** Takes shards from the bottlenecks, and from nodes whose links are overloaded. */
+    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem forecast) {
         var dedication = new Dedication(line, willing.size());
         if (!dedication.isInForce() || outgrewNode) {
             return Map.of();
@@ -283,23 +302,42 @@ public final class Rebalancer {
         List<Integer> found = bottlenecks.nodes();
         for (Member member : willing) {
             if (found.contains(member.node()) && relieved.size() < willing.size() / NODES_PER_RELIEVED) {
-                List<Integer> leaving = IntStream.range(0, owners.length)
-                        .filter(shard -> owners[shard] == member.node())
-                        .boxed()
-                        .sorted(Comparator.comparing(dedication::covers)
-                                .thenComparingDouble(loads::coresOf)
-                                .reversed())
-                        .skip(member.cores())
-                        .toList();
+                List<Integer> leaving = toShed(member, owners, dedication);
                 if (!leaving.isEmpty()) {
                     relieved.add(member.node());
                     leaving.forEach(shard -> staying[shard] = NOWHERE);
                 }
             }
         }
+        Placer.crowdingLinks(forecast).forEach(shard -> staying[shard] = NOWHERE);
         return Arrays.equals(owners, staying)
                 ? Map.of()
                 : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+    }
+
+    /**
+     * Leaves a bottleneck a shard for each core. With one core that is its heaviest, which helps whether the machine is to blame or the shard
+     * is. A larger machine is mostly short of link, so it keeps its hubs and its lightest.
+     */
+    private List<Integer> toShed(Member member, int[] owners, Dedication dedication) {
+        Comparator<Integer> byWeight = Comparator.comparingDouble(loads::coresOf);
+        Comparator<Integer> keptLast = member.cores() == 1
+                ? byWeight
+                : Comparator.<Integer, Boolean>comparing(shard -> shard >= line.firstHub())
+                        .thenComparing(byWeight.reversed());
+        return IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == member.node() && !isTied(shard, member))
+                .boxed()
+                .sorted(Comparator.comparing(dedication::covers)
+                        .thenComparing(keptLast)
+                        .reversed())
+                .skip(member.cores())
+                .toList();
+    }
+
+    /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */
+    private boolean isTied(int shard, Member owner) {
+        return owner.cores() > 1 && !loads.isStraggler(owner.node()) && loads.isTiedToItsNode(shard);
     }
 
     private double lossSeconds(int shard) {
@@ -373,13 +411,16 @@ public final class Rebalancer {
         for (int shard = 0; shard < owners.length; shard++) {
 
             int position = positions.getOrDefault(owners[shard], NOWHERE);
+            boolean stays = dedication.covers(shard)
+                    || (dedication.isInForce() && position != NOWHERE && isTied(shard, members.get(position)));
             shards.add(new PlacementProblem.Shard(
                     position,
                     loads.coresOf(shard),
                     shard >= line.firstHub(),
                     stateBytes[shard],
                     traffic[shard],
-                    dedication.covers(shard) ? Double.POSITIVE_INFINITY : stallSeconds[shard]));
+                    loads.bandwidthOf(shard),
+                    stays ? Double.POSITIVE_INFINITY : stallSeconds[shard]));
             heldBytes.merge(owners[shard], stateBytes[shard] - waitingBytes[shard], Long::sum);
         }
         // A run that is larger than the nodes would like must still be balanced, though no node may become the fullest.

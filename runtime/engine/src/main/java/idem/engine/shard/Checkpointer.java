@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 final class Checkpointer {
     private static final int LEAST_TAKEN_PER_SENT = 3;
 
+    /** A new owner that has no interim is sent all the inflow again, over one link. */
+    private static final long RESENDING_NS_PER_BYTE = 5;
+
     final Checkpoints checkpoints;
     final PreCopier interims;
     final Inflow inflow = new Inflow();
@@ -100,7 +103,7 @@ final class Checkpointer {
     }
 
     void reviewMoveStall() {
-        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes());
+        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes()) + RESENDING_NS_PER_BYTE * inflow.bytes();
     }
 
     /** Estimates for how long a move would stop the shard. Any thread may call it. */

@@ -64,6 +64,7 @@ final class ShardParts {
                 outlook.standing().committed(),
                 world.conveyor(),
                 world.pages(),
+                world.tuning().cores(),
                 world.trace().clock(),
                 world.nanoClock());
         incarnation = outlook.owners().get(index).incarnation();

@@ -26,7 +26,7 @@ class NodeJvmTest {
 
     @Test
     void aMachineOfSeveralCoresTouchesItsFirstHeapBeforehand() {
-        assertThat(NodeJvm.options(22_000, 8, true, List.of())).contains("-Xms6144m", "-XX:+AlwaysPreTouch");
+        assertThat(NodeJvm.options(22_000, 8, true, List.of())).contains("-Xms14336m", "-XX:+AlwaysPreTouch");
         assertThat(NodeJvm.options(22_000, 8, false, List.of())).doesNotContain("-XX:+AlwaysPreTouch");
     }
 }
