@@ -88,3 +88,6 @@ On 499 one-core machines, 77 of the 78 hops of over 0.15 s ended by 0.403 s, so 
 Each had one segment that was sent and not acknowledged, with room in its window, and none was being sent again. So the wait is below our TCP, in the tunnel or the VM. Cubic had such hops too.
 
 A ninth of `night` took 19.2 s there with rests of 30 s, and 23.1 with the usual 6 s and Cubic, both without faults. Each checkpoint shows as a dip of under a second. We did not weigh that under faults, so the rest stays.
+
+## Fourth series
+**Question.** Relief of slow machines, rarer moves and smaller regions were chosen by reasoning alone. Do they save more than the third series' 255 results in the first 120 s, or should they go before the final runs?
