@@ -12,7 +12,10 @@ import java.util.function.ToLongFunction;
 
 /** The sending end of a link. It never resends on a timer: it asks what arrived, so a slow receiver isn't flooded. */
 final class OutLink {
+    /** For each of its node's cores, up to a few. A larger machine has larger rounds, and an ack waits for a turn at each end. */
     static final int WINDOW_BYTES = 1 << 20;
+
+    private static final int MOST_WINDOWS = 4;
 
     /** About what the writes of a probe and its ack cost, in bytes of a checkpoint that goes to three disks. */
     static final int MOST_UNASKED_BYTES = 24 << 10;
@@ -28,6 +31,7 @@ final class OutLink {
 
     private final PacketBuffer burst;
     private final Log bytes;
+    private final int windowBytes;
     private Header.Route route;
     private final List<Logged> log = new ArrayList<>();
     private long logStart;
@@ -56,7 +60,8 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    OutLink(PacketBuffer burst, Log bytes, Header.Route route) {
+    OutLink(PacketBuffer burst, Log bytes, Header.Route route, int cores) {
+        windowBytes = WINDOW_BYTES * Math.min(cores, MOST_WINDOWS);
         this.burst = burst;
         this.bytes = bytes;
         this.route = route;
@@ -104,7 +109,7 @@ final class OutLink {
         logBytes += batch.bytes();
         upkeepFrom = upkeep ? upkeepFrom : end();
         weigh();
-        if (isNext && unackedBytes < WINDOW_BYTES) {
+        if (isNext && unackedBytes < windowBytes) {
             transmit(batch, batchLingerNs);
         }
         return batch.bytes();
@@ -287,7 +292,7 @@ final class OutLink {
     }
 
     private void pump() {
-        while (sent < end() && unackedBytes < WINDOW_BYTES) {
+        while (sent < end() && unackedBytes < windowBytes) {
             transmit(at(sent), 0);
         }
     }

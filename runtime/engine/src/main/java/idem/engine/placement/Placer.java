@@ -4,6 +4,7 @@ import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -123,8 +124,6 @@ final class Placer {
                 / cores;
         for (int shard : homeless) {
             PlacementProblem.Shard needs = forecast.shards().get(shard);
-            // A hub sets the pace, so it needs a fast node more than an idle one.
-            double pace = needs.hub() ? needs.work() : 0;
             int best = 0;
             int bestFlaws = Integer.MAX_VALUE;
             for (int node = 0; node < quotas.length; node++) {
@@ -138,7 +137,8 @@ final class Placer {
                         + (overloaded ? OVERLOADED : 0)
                         + objections.applyAsInt(shard, node);
                 if (flaws < bestFlaws
-                        || (flaws == bestFlaws && assignment.share(node, pace) < assignment.share(best, pace))) {
+                        || (flaws == bestFlaws
+                                && assignment.contention(node, needs) < assignment.contention(best, needs))) {
                     best = node;
                     bestFlaws = flaws;
                 }
@@ -147,6 +147,37 @@ final class Placer {
             housed[best]++;
         }
         return assignment.nodes();
+    }
+
+    /** Lists the shards that should leave nodes whose links are overloaded, as a hub's is once it has joined a full node. */
+    static List<Integer> crowdingLinks(PlacementProblem forecast) {
+        var links = new LinkLoads(forecast);
+        List<PlacementProblem.Shard> shards = forecast.shards();
+        shards.forEach(shard -> links.add(shard.node(), shard.bandwidth()));
+        // Without a heavy hub, a link mostly seems overloaded because a replay has just sent its output again.
+        var crowded = new BitSet();
+        shards.stream()
+                .filter(shard -> shard.hub() && links.isHeavy(shard.node(), shard.bandwidth()))
+                .mapToInt(PlacementProblem.Shard::node)
+                .filter(links::isOverloaded)
+                .forEach(crowded::set);
+        List<Integer> candidates = IntStream.range(0, shards.size())
+                .filter(shard -> crowded.get(shards.get(shard).node()))
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        shard -> -shards.get(shard).bandwidth().cores()))
+                .toList();
+        List<Integer> leaving = new ArrayList<>();
+        for (int shard : candidates) {
+            PlacementProblem.Shard needs = shards.get(shard);
+            if (!needs.hub()
+                    && needs.stallSeconds() < Assignment.HORIZON_SECONDS
+                    && links.wouldRelieve(needs.node(), needs.bandwidth())) {
+                links.remove(needs.node(), needs.bandwidth());
+                leaving.add(shard);
+            }
+        }
+        return leaving;
     }
 
     /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little. */
