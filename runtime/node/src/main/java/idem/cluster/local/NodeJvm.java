@@ -92,13 +92,18 @@ public final class NodeJvm {
             "-Dio.netty.leakDetection.level=disabled",
             // Loading classes would otherwise cause a full collection early in the first run.
             "-XX:MetaspaceSize=128m",
-            // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
-            "-XX:Tier4InvocationThreshold=50000",
-            "-XX:Tier4CompileThreshold=150000",
-            "-XX:Tier4BackEdgeThreshold=400000",
             // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many
             // calls.
             "-XX:Tier4MinInvocationThreshold=200");
+
+    /** Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm. */
+    private static final List<String> HIGH_THRESHOLDS = List.of(
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4CompileThreshold=150000",
+            "-XX:Tier4BackEdgeThreshold=400000");
+
+    /** So many threads lose more in fighting over a profile's counters than compiling costs. See {@code journal/a-node-of-many-cores.md}. */
+    private static final int CORES_FOR_USUAL_THRESHOLDS = 16;
 
     /**
      * Several threads run this code at once, and until it is optimized they fight over its profile's counters. The names are whole,
@@ -160,6 +165,9 @@ public final class NodeJvm {
     static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
         List<String> options = new ArrayList<>(JvmSettings.OPTIONS);
         options.addAll(ALWAYS);
+        if (cores < CORES_FOR_USUAL_THRESHOLDS) {
+            options.addAll(HIGH_THRESHOLDS);
+        }
         if (cores > 1) {
             options.addAll(SHARED_SNAPSHOTS);
         }

@@ -14,6 +14,13 @@ class NodeJvmTest {
     }
 
     @Test
+    void aNodeOfManyCoresKeepsTheUsualThresholdsForCompiling() {
+        assertThat(NodeJvm.options(4096, 8, true, List.of())).contains("-XX:Tier4InvocationThreshold=50000");
+        assertThat(NodeJvm.options(4096, 32, true, List.of()))
+                .noneMatch(option -> option.contains("Tier4InvocationThreshold"));
+    }
+
+    @Test
     void onlyALocalNodeWithALargeHeapLetsItsYoungGenerationGrow() {
         assertThat(NodeJvm.options(16_384, 8, false, List.of()))
                 .contains("-XX:NewSize=512m", "-XX:MaxNewSize=3276m")
