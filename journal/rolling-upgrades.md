@@ -15,8 +15,8 @@ Except where there are figures, the options below were weighed by reasoning, and
 - *The initial images, with classes that are rewritten anew.* That costs a submission nothing. But the images' format would be frozen, and a run wired under one set of zone rules would go on under another, and so give
   bytes that no one machine gives.
 - *The client submits again.* It may have detached, and it has the old build.
-- *A node wires the program anew* (chosen). The cluster already had the original class files, and the files that objects read. A submission now adds those that only the wiring read. They are joined as one file, since a thousand
-  small blobs would each cost a sync. Over 256 MiB they are left out, because a wiring that reduces a huge file on the client must not begin to upload it.
+- *A node wires the program anew* (chosen). The cluster already had the original class files, and the files that objects read. A submission now adds those that only the wiring read. The small ones are joined as one file, since a thousand
+  blobs would each cost a sync. Over 256 MiB they are left out, because a wiring that reduces a huge file on the client must not begin to upload it.
 
 The comparison needed no new code. A run that has gone back to its beginning already withholds new results until the saved ones have come again (`ReplayGate`).
 
@@ -29,3 +29,18 @@ A run never leaves for fewer cores than it may get back. Otherwise a partition, 
 ## What the protocol's test sees
 `ProtocolShapesTest` lists the shapes of all records that are sent, and the drawings of the formats that are written by hand. Codecs refuse unknown fields, and number untagged kinds by their names' order, so there is no compatible
 addition. It does not see a change of meaning, or a hand-written format that changes without its drawing. Builds that speak two versions would allow more rolling upgrades, and are not built.
+
+## Trials
+Five node processes on three cores were restarted one by one, with SIGTERM, from Temurin 25.0.3 (zones 2026a) onto conda-forge's 25.0.1 (zones 2025b) and a build that can't read the old one's initial images.
+A client of the old build listed the runs 32 times meanwhile, and always got its answer, in at most 6.2 s against a median of 4.0 on those overloaded cores.
+
+| run | what happened |
+| --- | --- |
+| `catloss`, small, seed 7, 60,000 samples, audited | It started again after 147 results, and finished. `verify` said `identical`. |
+| A program that publishes a time in Moldova in 2024, whose rules the two JDKs have differently | It failed, named both builds and the result, and kept the old bytes. |
+| A wiring that opens a file of 300 MiB | It went on until the last node had gone, and then failed with the limit in its error. |
+
+The last node took its whole 25 s of grace to stop, since the third run had nowhere to go. The others took 5 to 7 s.
+
+**A wrong first design.** All the wiring's files were joined at first, and so went up only after the wiring. A million policies are 57 MB. With three nodes and the client on three cores, `submit --detach` took 12.2, 12.8 and 12.2 s
+before the change, and 14.5, 13.8 and 10.4 s with it. A file of 1 MiB or more is now stored by itself, from the moment at which the wiring opens it.

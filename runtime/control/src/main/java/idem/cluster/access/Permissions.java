@@ -46,8 +46,12 @@ public final class Permissions {
                     Request.Inspect _,
                     Request.ReadLog _ -> Role.READER;
             case Request.Submit submit -> isNew(submit) ? Role.SUBMITTER : Role.NODE;
-            case Request.BeginCheck _, Request.GiveUp _, Request.SkipRuns _, Request.Cancel _, Request.Delete _ ->
-                Role.SUBMITTER;
+            case Request.BeginCheck _,
+                    Request.GiveUp _,
+                    Request.SkipRuns _,
+                    Request.Cancel _,
+                    Request.Delete _,
+                    Request.Archived _ -> Role.SUBMITTER;
             case Request.Hold _,
                     Request.Retain _,
                     Request.Drain _,
@@ -121,6 +125,11 @@ public final class Permissions {
                         submitter, ledger.run(run), Reply.Refused.noSuchRun(run).why());
             case Request.Delete(String identity)
             when !ledger.deletions().recent().contains(identity) -> unlessOwn(submitter, identity, ledger);
+            // The retention rule may then delete them.
+            case Request.Archived archived ->
+                archived.identities().stream()
+                        .flatMap(identity -> unlessOwn(submitter, identity, ledger).stream())
+                        .findFirst();
             // A twin that is cancelled, or differs, fails its run.
             case Request.Submit twin
             when twin.origin().checks().isTwin() ->
