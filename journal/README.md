@@ -125,6 +125,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [compiling-before-the-run](compiling-before-the-run.md): why the warm-up's code did not last, and what makes it.
 - [night-on-600](night-on-600.md): the main job at its full size, and what its path waits for there.
 - [million-on-64](million-on-64.md): a million policies on separate machines.
+- [what-million-waits-for](what-million-waits-for.md): checkpoints and claims that crowded the links, and where bytes now go.
 - [slow-motion](slow-motion.md): 600 one-core machines, emulated on one by slowing their clocks.
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
@@ -139,6 +140,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
 - [network-jit-and-heap](network-jit-and-heap.md): what TLS, fewer writes, the JIT's thresholds and the young generation's size gain or cost.
+- [the-whole-process](the-whole-process.md): every thread of `flood` and `million-short`, what their clocks wait for, and the remedies for pauses and cold code.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
@@ -180,6 +182,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 - [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.
+- [figures-that-left-the-manual](figures-that-left-the-manual.md): the peers' first timings, and early runs on rented machines.
+- [a-first-reading](a-first-reading.md): what tripped a reader who followed a request and a recovery from the overview alone.
 - [renames](renames.md): the classes that took the field's words, with their old names.
 
 ## Bugs

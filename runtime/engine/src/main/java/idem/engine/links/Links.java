@@ -40,6 +40,7 @@ public final class Links {
     private final WriteCoalescer coalescer;
     private final PacketBuffer burst;
     private final Pages pages;
+    private final int cores;
     private final LongSupplier nanoClock;
     private final Map<Integer, OutLink> outgoing = new HashMap<>();
     private final Map<Integer, InLink> incoming = new HashMap<>();
@@ -47,7 +48,7 @@ public final class Links {
     /** The peers that owe this shard an ack, or are owed one. */
     private final BitSet timed = new BitSet();
 
-    private final TrafficCounter urgentBatches = new TrafficCounter();
+    private final TrafficCounter traffic = new TrafficCounter();
     private List<Owner> owners;
     private int checkpointed;
     private long logBytes;
@@ -71,6 +72,7 @@ public final class Links {
             int checkpointed,
             WriteCoalescer coalescer,
             Pages pages,
+            int cores,
             RunClock runClock,
             LongSupplier nanoClock) {
         this.shard = shard;
@@ -80,6 +82,7 @@ public final class Links {
         this.coalescer = coalescer;
         burst = new PacketBuffer(shard, coalescer, runClock);
         this.pages = pages;
+        this.cores = cores;
         incarnation = owners.get(shard).incarnation();
     }
 
@@ -95,7 +98,7 @@ public final class Links {
 
     /** Returns the traffic of the {@code elapsedNs} since the last call. */
     public Traffic takeTraffic(long elapsedNs) {
-        return urgentBatches.take(elapsedNs, peer -> nodeOf(peer) != nodeOf(shard));
+        return traffic.take(elapsedNs, peer -> nodeOf(peer) != nodeOf(shard));
     }
 
     public int nodeOf(int peer) {
@@ -133,7 +136,7 @@ public final class Links {
     /** Hears of batches that would have been sent, were the receiver on another node. */
     public void countSaved(int receiver, int batches) {
         if (batches > 0) {
-            urgentBatches.count(receiver, batches);
+            traffic.count(receiver, batches);
         }
     }
 
@@ -151,13 +154,14 @@ public final class Links {
     private void send(int receiver, List<FutureName> unsettled, boolean upkeep, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         if (lingerNs == 0) {
-            urgentBatches.count(receiver, 1);
+            traffic.count(receiver, 1);
         }
         OutLink link = to(receiver);
         backlogBytes -= link.backlogBytes();
         int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
         logBytes += bytes;
         sentBytes += bytes;
+        traffic.sent(bytes, nodeOf(receiver) != nodeOf(shard));
         backlogBytes += link.backlogBytes();
         timed.set(receiver);
     }
@@ -210,6 +214,7 @@ public final class Links {
         }
         boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
                 .take(packet, bodyBytes, checkpointed);
+        traffic.received(next ? bodyBytes : 0, nodeOf(peer) != nodeOf(shard));
         updateTimer(peer);
         return next;
     }
@@ -415,7 +420,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(burst, new Log(pages), routeTo(peer));
+            link = new OutLink(burst, new Log(pages), routeTo(peer), cores);
             outgoing.put(peer, link);
         }
         return link;

@@ -16,17 +16,17 @@ class NodeJvmTest {
     @Test
     void onlyALocalNodeWithALargeHeapLetsItsYoungGenerationGrow() {
         assertThat(NodeJvm.options(16_384, 8, false, List.of()))
-                .contains("-XX:NewSize=512m", "-XX:MaxNewSize=2048m")
+                .contains("-XX:NewSize=512m", "-XX:MaxNewSize=3276m")
                 .doesNotContain("-XX:-UseAdaptiveSizePolicy");
         assertThat(NodeJvm.options(16_384, 8, true, List.of()))
-                .contains("-XX:NewSize=2048m", "-XX:-UseAdaptiveSizePolicy");
-        assertThat(NodeJvm.options(2048, 4, false, List.of()))
+                .contains("-XX:NewSize=3276m", "-XX:-UseAdaptiveSizePolicy");
+        assertThat(NodeJvm.options(1280, 4, false, List.of()))
                 .contains("-XX:NewSize=256m", "-XX:-UseAdaptiveSizePolicy");
     }
 
     @Test
     void aMachineOfSeveralCoresTouchesItsFirstHeapBeforehand() {
-        assertThat(NodeJvm.options(22_000, 8, true, List.of())).contains("-Xms6144m", "-XX:+AlwaysPreTouch");
+        assertThat(NodeJvm.options(22_000, 8, true, List.of())).contains("-Xms14336m", "-XX:+AlwaysPreTouch");
         assertThat(NodeJvm.options(22_000, 8, false, List.of())).doesNotContain("-XX:+AlwaysPreTouch");
     }
 }
