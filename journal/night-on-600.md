@@ -40,7 +40,7 @@ The longest waits were 2.6 and 2.0 s after the cut, and 5.2 s after the group's 
 ## The next bottlenecks
 1. **The cut,** from 34.5 to 42.5 s. Its verdict took 2.1 and 2.6 s. In the third run one shard's fetch then took 14.5 s, and so ended 9 s after the cut did. We infer that all its checkpoint's holders were cut off; the nodes' logs were not kept.
    A fetch never asked a holder again while its first question was open, and one that is sent into a cut is lost. It now does so once the holder is live again. A test shows that delay, but not that it was this one.
-   That run's client had not exited 8 s after the last result, when its limit stopped it, though the run had finished a few seconds later. We don't know why. The second run also lost the group's node, which took 3.6 s to replace.
+   That run's client had not exited 8 s after the last result, when its limit stopped it, though the run had finished a few seconds later. [Faults probably put off the finding of the end](before-and-after-a-run.md#the-end). The second run also lost the group's node, which took 3.6 s to replace.
 2. **Hops,** which are about half of the rest. Each run had about eight of 0.3 to 0.4 s, whose [cause is not known](the-slowest-machine.md#second-series).
 3. **The start.** Acceptance took up to 1.7 s longer than on 200 machines, and the first periods' tasks still take 1 to 2 s in cold code.
 4. `flood` had a failover though no fault was injected.
