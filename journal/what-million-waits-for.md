@@ -3,7 +3,7 @@
 **Problem.** Hops were 110 s of the 254 on the critical path of [the second run on 64 machines](million-on-64.md#second-run), which took 267 s against a target of 180.
 
 **Finding.** They wait for bytes. A node sent and received 130 to 170 MB/s in every variant that we ran, in bursts, and each period ends with the slowest link.
-The remedies below brought one whole run to **225 s**. Each figure is one run, on VMs whose hosts stole up to 38% of the time from a few of them.
+The remedies below brought one whole run to **225 s**, and a later part of one to a pace of about 160. Each figure is one run, on VMs whose hosts stole up to 38% of the time from a few of them.
 
 ## Where the bytes were
 A model put the real input's requests through the real partition and placer. It took 10.5 bytes for an assessment, which is an estimate, and 18.7 for a claim. These are MB a period on 64 nodes.
@@ -77,6 +77,13 @@ In the simulator it takes a checkpoint from 470 KB to 194.
 - **There were over twenty rounds of moves.** Those that even the cores now come 20 s apart, and only a node with a heavy hub sheds shards for its link's sake.
 - **Regions have 256 shards, not 171,** which should take a third off their replays, for half as many links again.
 
+## Fourth series
+**Question.** Relief of slow machines, rarer moves and smaller regions were chosen by reasoning alone. Do they save more than the third series' 255 results in the first 120 s, or should they go before the final runs?
+
+**They stay.** At `3d692c3b` a run saved **299 results in 122 s** from its launch, where the third series had 222; the 255 were counted from acceptance. We stopped it there, so its bytes were not checked.
+A period took 0.36 s with the faults, which would make the whole 160 s. But the third series slowed by a quarter in its second half, and these were other machines, whose client was 4 s quicker. The three changes were not timed apart.
+Of the path's 114 s, hops were 37, replays 14, and failovers and fetches 9. The longest wait was 4.4 s.
+
 ## What is left
 1. The busiest peril sends 770,000 strikes a period from one core, which took 0.2 s, and up to 0.8 on a slow machine. Its replay took 4.7 s.
 2. A checkpoint takes 2 to 7 s to commit, so the next fault often meets it. At five stalls the last commit was 3 to 13 s old.
@@ -88,6 +95,3 @@ On 499 one-core machines, 77 of the 78 hops of over 0.15 s ended by 0.403 s, so 
 Each had one segment that was sent and not acknowledged, with room in its window, and none was being sent again. So the wait is below our TCP, in the tunnel or the VM. Cubic had such hops too.
 
 A ninth of `night` took 19.2 s there with rests of 30 s, and 23.1 with the usual 6 s and Cubic, both without faults. Each checkpoint shows as a dip of under a second. We did not weigh that under faults, so the rest stays.
-
-## Fourth series
-**Question.** Relief of slow machines, rarer moves and smaller regions were chosen by reasoning alone. Do they save more than the third series' 255 results in the first 120 s, or should they go before the final runs?
