@@ -45,6 +45,16 @@ books' own code was 8% of the critical path, and waiting for a core 36%.
 | **A thread of C2's for each core.** A region's loop was seen to run in the interpreter for 0.7 s after a trap. | Not alone: the runs without it were spoilt. With it and the three above, `flood`'s first 40 periods took 2.3 to 2.6 s, against 2.9 to 3.3. |
 | **Small arrays in checkpoints** lose their trailing zeros, and ints in order are stored as differences (`SmallArrays`). A frame names its method once for each image (`RecentStrings`). | Those arrays: 257 MB to 136 in the sixteenth, of about 1,030 in all; 96 to 44 in the quarter, of about 380. Taking the checkpoints was no quicker. |
 
+**All together,** they took turns with the same build without them, on the sixteenth with a new seed. Two nodes of 2 GiB shared four cores of the busy machine, under the profiler. All runs gave the same bytes and receipt.
+
+| | seconds | core-seconds, with the client |
+| --- | --- | --- |
+| without | 39.3, 37.9, 40.0, 37.7, 48.8 | 133, 128, 139, 131, 160 |
+| with | 47.8, 33.4, 37.7, 35.3, 34.6 | 158, 117, 124, 119, 121 |
+
+So the medians fell by about a tenth, and **every target is still missed.** Each build had one slow run, whose checkpoints cost twice as much; we did not find out why.
+The whole of `flood` was not timed in turn with and without, and the whole of `million-short` has not been run with these changes.
+
 ## What lost
 | idea | result |
 | --- | --- |
