@@ -46,3 +46,6 @@ The longest waits were 2.6 and 2.0 s after the cut, and 5.2 s after the group's 
 4. `flood` had a failover though no fault was injected.
 
 No run was without [the relief of bottlenecks](the-slowest-machine.md#relieving-a-bottleneck). Apart from that fetch, the worst ordinary node was 2.1 to 4.3 s of the path, against 4.5 and 6.9 s in the first series.
+
+## Third series
+**Question.** The start is quicker, repairs reach the leader in batches, and spot checks keep off the hubs' machines. What does `night` now take at its full size, which no smaller cluster can show?
