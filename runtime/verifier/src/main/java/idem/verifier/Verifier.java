@@ -11,6 +11,7 @@ import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
 import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
+import idem.verifier.input.RecordedInput;
 import idem.verifier.program.CheckedClasses;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
@@ -38,13 +39,17 @@ public final class Verifier {
     private static final Duration LIMIT_FOR_CODE = DEFAULT_LIMIT.multipliedBy(10);
 
     private final ProgramSource source;
-    private final Input input;
+    private final RecordedInput input;
     private final Confinement confinement;
     private volatile List<Refusal> codeRefusals = List.of();
 
     private Verifier(ProgramSource source, Input input, Confinement confinement) {
         this.source = source;
-        this.input = input;
+        this.input = new RecordedInput(input, files -> {
+            if (codeRefusals.isEmpty()) {
+                source.keptFileListener().accept(files);
+            }
+        });
         this.confinement = confinement;
     }
 
@@ -154,7 +159,8 @@ public final class Verifier {
                 traced,
                 new WiringRun.Listener(
                         confinement::noteProgress,
-                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
+                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()),
+                confinement::newHelper);
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
@@ -177,9 +183,7 @@ public final class Verifier {
                     node.state(),
                     node.statics(),
                     senders.of(objects.size()),
-                    node.publishers().stream()
-                            .flatMap(publisher -> publisher.patterns().stream())
-                            .toList()));
+                    patternsOf(node)));
         }
         confinement.enter("making the code suspendable");
         return new CheckedProgram(
@@ -191,7 +195,16 @@ public final class Verifier {
                 run.requests(),
                 run.input(),
                 code.warnings(),
-                source.originals());
+                source.originals(),
+                input);
+    }
+
+    private static List<String> patternsOf(Node node) {
+        return node.publishers().isEmpty()
+                ? List.of()
+                : node.publishers().stream()
+                        .flatMap(publisher -> publisher.patterns().stream())
+                        .toList();
     }
 
     private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {

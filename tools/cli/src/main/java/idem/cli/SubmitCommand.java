@@ -8,6 +8,7 @@ import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Role;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
@@ -50,6 +51,9 @@ final class SubmitCommand extends Subcommand {
     @Mixin
     private CheckOptions checks = new CheckOptions();
 
+    @Mixin
+    private TimingsOption timings = new TimingsOption();
+
     @Option(
             names = "--twin-elsewhere",
             description = "Confirm the run, and leave its twin to be wired on another machine, with --twin-of.")
@@ -90,6 +94,8 @@ final class SubmitCommand extends Subcommand {
         RunOptions booking = options.booking();
         HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
         program.use(hashes);
+        timings.reached("the options are read");
+        var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
         if (inputFrom != null) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
                 program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
@@ -144,7 +150,9 @@ final class SubmitCommand extends Subcommand {
 
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
+        cluster.require(Role.SUBMITTER);
         RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(client));
+        timings.reached("the objects are wired");
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
@@ -162,7 +170,7 @@ final class SubmitCommand extends Subcommand {
         }
         UUID identity = UUID.randomUUID();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
-            SubmittedRun run = candidate.submitTo(client, identity, booking, stderr());
+            SubmittedRun run = candidate.submitTo(client, identity, booking, stderr(), timings::reached);
             String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";
             lastWords.replace(goesOn);
             if (twinOf == null) {
@@ -188,6 +196,7 @@ final class SubmitCommand extends Subcommand {
             }
             stderr().println(news);
             archiver.ifPresent(run::archiveWith);
+            run.onStage(timings::reached);
             return run.followAndReport(out, manifest, json, stderr());
         }
     }

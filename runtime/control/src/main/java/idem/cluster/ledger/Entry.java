@@ -58,6 +58,9 @@ public sealed interface Entry {
     @Tag(7)
     record Move(@Tag(1) String sha256, @Tag(2) List<Integer> holders) implements Entry {}
 
+    @Tag(22)
+    record MoveAll(@Tag(1) List<Move> moves) implements Entry {}
+
     /** Takes a disk off the record of some blobs, since it is about to drop its surplus copies of them. */
     @Tag(21)
     record Trim(@Tag(1) int disk, @Tag(2) Set<String> hashes) implements Entry {}
@@ -149,6 +152,13 @@ public sealed interface Entry {
     @Tag(40)
     record Reissue(@Tag(1) List<QueueTicket.Change> changes) implements Entry {}
 
+    /** Starts a run again on another build, if it still has so many {@link Origin#earlierBuilds}. */
+    @Tag(41)
+    record Rewire(
+            @Tag(1) long run,
+            @Tag(2) int earlierBuilds,
+            @Tag(3) Rewiring rewiring) implements Entry {}
+
     /** Deletes a run with its twin, unless {@link Deletions#objectionTo} objects. */
     @Tag(30)
     record Delete(@Tag(1) String identity) implements Entry {}
@@ -164,9 +174,13 @@ public sealed interface Entry {
             @Tag(2) String reason,
             @Tag(3) long atMs) implements Entry {}
 
-    /** Sets {@link RetentionRule#keepMs}. */
+    /** Sets the {@link RetentionRule}. */
     @Tag(33)
-    record Retain(@Tag(1) long keepMs) implements Entry {}
+    record Retain(@Tag(1) long keepMs, @Tag(2) boolean awaitsArchive) implements Entry {}
+
+    /** Adds to {@link RetentionRule#archived}. */
+    @Tag(35)
+    record Archived(@Tag(1) NumberRanges runs) implements Entry {}
 
     /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up. */
     @Tag(34)

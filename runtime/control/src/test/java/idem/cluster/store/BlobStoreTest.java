@@ -16,10 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,24 @@ class BlobStoreTest {
             assertThat(shelves.disksWith(blob)).hasSizeGreaterThanOrEqualTo(2);
             assertThat(shelves.store(1).forRun(1).get(blob).get()).isEqualTo(bytes(size));
         }
+    }
+
+    @Test
+    void aNodeOfManyCoresTakesTurnsAmongAFewCopysetsAndSparesADrainingDisk() throws Exception {
+        Blobs blobs = start(Shelves.machines(15));
+        shelves.draining.add(4);
+        assertThat(holdersOfSixLayers(blobs)).containsOnly(Set.of(1, 2, 3));
+
+        shelves.cores = 8;
+
+        assertThat(holdersOfSixLayers(blobs)).containsOnly(Set.of(1, 2, 3), Set.of(5, 6, 7));
+    }
+
+    private static List<Set<Integer>> holdersOfSixLayers(Blobs blobs) {
+        return IntStream.range(0, 6)
+                .mapToObj(size ->
+                        Set.copyOf(blobs.putCheckpoint(1, bytes(size)).join().holders()))
+                .toList();
     }
 
     @Test
@@ -109,6 +130,44 @@ class BlobStoreTest {
         shelves.suspected.addAll(List.of(1, 2));
         gets.forEach(CompletableFuture::join);
         assertThat(asked.get()).isLessThan(12);
+    }
+
+    @Test
+    void aLargeBlobsPiecesAreAskedForWhileAnEarlierOneIsAwaited() throws Exception {
+        Blobs blobs = start(Shelves.machines(2));
+        byte[] content = bytes(5 * BlobRequest.PIECE_BYTES);
+        var lastAsked = new CompletableFuture<Void>();
+        shelves.answerReads(1, read -> {
+            BlobAnswer piece = new BlobAnswer.Piece(Content.pieceAt(content, read.offset()));
+            if (read.offset() == 4 * BlobRequest.PIECE_BYTES) {
+                lastAsked.complete(null);
+            }
+            return read.offset() == BlobRequest.PIECE_BYTES
+                    ? lastAsked.thenApply(_ -> piece)
+                    : CompletableFuture.completedFuture(piece);
+        });
+
+        CompletableFuture<byte[]> get = blobs.get(new BlobRef(Sha256.of(content), content.length, List.of(1)));
+
+        assertThat(get.get(20, TimeUnit.SECONDS)).isEqualTo(content);
+    }
+
+    @Test
+    void aBlobThatMovesWhileSeveralOfItsPiecesAreAwaitedIsNotGone() throws Exception {
+        Blobs blobs = start(Shelves.machines(3));
+        byte[] content = bytes(4 * BlobRequest.PIECE_BYTES);
+        String sha256 = Sha256.of(content);
+        shelves.answerReads(
+                1,
+                read -> CompletableFuture.completedFuture(
+                        read.offset() == 0
+                                ? new BlobAnswer.Piece(Content.pieceAt(content, 0))
+                                : new BlobAnswer.Missing()));
+        shelves.serveAndTell(2, Map.of(sha256, content), _ -> {});
+        shelves.named.put(sha256, new BlobRef(sha256, content.length, List.of(2)));
+
+        assertThat(blobs.get(new BlobRef(sha256, content.length, List.of(1))).get())
+                .isEqualTo(content);
     }
 
     @Test

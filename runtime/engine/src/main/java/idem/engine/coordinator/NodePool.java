@@ -64,6 +64,14 @@ final class NodePool {
         return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
     }
 
+    /** Estimates how much is sent again when one node is lost. */
+    long meanInflowBytes() {
+        return (long) statuses.values().stream()
+                .mapToLong(status -> status.exposure().inflowBytes())
+                .average()
+                .orElse(0);
+    }
+
     List<Member> live() {
         return live;
     }
@@ -94,10 +102,6 @@ final class NodePool {
 
     Map<Integer, Integer> coresByNode() {
         return coresByNode;
-    }
-
-    int coresPerNode() {
-        return Math.max(1, liveCores / Math.max(1, live.size()));
     }
 
     /** A lone node must replay its own shards, once it is back. */

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 final class Checkpointer {
     private static final int LEAST_TAKEN_PER_SENT = 3;
 
+    /** A new owner that has no interim is sent all the inflow again, over one link. */
+    private static final long RESENDING_NS_PER_BYTE = 5;
+
     final Checkpoints checkpoints;
     final PreCopier interims;
     final Inflow inflow = new Inflow();
@@ -42,7 +45,7 @@ final class Checkpointer {
     }
 
     void start(byte[] initialImage) {
-        var in = new ImageReader(parts.world.program().statics(), List.of(initialImage));
+        var in = ImageReader.fromClient(parts.world.program().statics(), initialImage);
         InitialState.read(parts.population, parts.services, parts.index == 0, in);
         stateBytes = in.sizeBytes();
         checkpoints.startFromInitial(initialImage.length, in.chain());
@@ -59,11 +62,12 @@ final class Checkpointer {
     }
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
-    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue) {
+    void takeIfDue(Direction.Standing standing, boolean isCheckpointDue, long calledNs) {
         parts.tasks.setMoving(interims.isMoving());
         int epoch = standing.epoch();
         if (isCheckpointDue) {
             checkpoint(standing.checkpointEpoch());
+            interims.checkpointed(calledNs);
         } else if (interims.isDue(
                 slices.enteredNs(),
                 replayNs(),
@@ -99,7 +103,7 @@ final class Checkpointer {
     }
 
     void reviewMoveStall() {
-        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes());
+        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes()) + RESENDING_NS_PER_BYTE * inflow.bytes();
     }
 
     /** Estimates for how long a move would stop the shard. Any thread may call it. */
@@ -167,7 +171,6 @@ final class Checkpointer {
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
         observeImage(endNs - startNs, image.newBytes());
-        interims.checkpointed(endNs);
         checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.post.queuedBytes());
     }
 

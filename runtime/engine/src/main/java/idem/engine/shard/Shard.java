@@ -202,6 +202,15 @@ public final class Shard {
                 .forEach(loan -> parts.world.network().toHost(node, loan.toPacket()));
     }
 
+    /** Returns its tasks, for its driver to share among the node's workers between slices. */
+    public TaskQueue tasks() {
+        return parts.tasks;
+    }
+
+    public ShardEnvironment environment() {
+        return parts.world;
+    }
+
     public void takeBack(TaskLoan.Back loan) {
         parts.tasks.takeBack(loan);
     }
@@ -243,7 +252,7 @@ public final class Shard {
     }
 
     public void checkpointIfDue() {
-        checkpointer.takeIfDue(standing, isCheckpointDue());
+        checkpointer.takeIfDue(standing, isCheckpointDue(), calledNs);
         slices.turnToMessages();
     }
 
@@ -297,7 +306,7 @@ public final class Shard {
         replays.review();
         slices.leave();
         checkpointer.reviewMoveStall();
-        queueCycle.observe(queuedBytes(), slices.enteredNs());
+        queueCycle.observe(queuedBytes(), parts.population.awaiting(), slices.enteredNs());
     }
 
     /** Gives up whatever is being stored. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A ring on many nodes of one core each, from its submission on. */
 class RingStartTest {
     private static final int NODES = 50;
-    private static final Submission RING = Submission.of(
+    private final Submission submission = Submission.of(
             Verifier.check(ProgramSource.ofClass(Relay.class), MemoryInput.ofText(Map.of())),
             NODES,
             NODES,
@@ -50,17 +50,17 @@ class RingStartTest {
 
     @Test
     void itStartsOnOneNodeWithTheShardsForItsChildrenAndStaysThere() {
-        var run = new ModelRun(NODES, RING.shards(), 1e-4, RING.line());
+        var run = new ModelRun(NODES, submission.shards(), 1e-4, submission.line());
         run.hopSeconds = 0.005;
         run.byChance = true;
-        assertThat(run.shardsOn(run.owners[0])).isEqualTo(RING.shards());
+        assertThat(run.shardsOn(run.owners[0])).isEqualTo(submission.shards());
         run.run(60);
         assertThat(run.moves).isZero();
     }
 
     @Test
     void itIsSpreadIfItsTurnsAreLongAndCanOverlap() {
-        var run = new ModelRun(NODES, RING.shards(), 0.05, RING.line());
+        var run = new ModelRun(NODES, submission.shards(), 0.05, submission.line());
         run.run(15);
         assertThat(IntStream.of(run.owners).distinct().count()).isGreaterThan(NODES / 2);
     }
@@ -68,7 +68,7 @@ class RingStartTest {
     @Test
     void differentRunsStartOnDifferentNodesAndSpareTheVoters() {
         var members = ModelRun.members(NODES);
-        var rebalancer = new Rebalancer(RING.line(), RING.shards(), members, 0);
+        var rebalancer = new Rebalancer(submission.line(), submission.shards(), members, 0);
         assertThat(IntStream.range(0, 10)
                         .map(lot -> rebalancer.start(members, lot).get(0))
                         .distinct())

@@ -18,6 +18,9 @@ public final class NodeJvm {
     /** Below this, a node is one of many on its machine, and staying small matters more than pauses do. */
     private static final int ROOMY_HEAP_MIB = 1024;
 
+    private static final int MANY_CORES = 4;
+    private static final int MOST_COMPILER_THREADS = 15;
+
     private static final int COMPRESSED_HEAP_MIB = 31 << 10;
     private static final int FIRST_HEAP_MIB_PER_CORE = 768;
 
@@ -26,15 +29,18 @@ public final class NodeJvm {
 
     private static final int LEAST_YOUNG_MIB = 192;
 
-    /** But each young collection looks at every 64 KiB of the old generation, so a large heap must have them less often. */
-    private static final int HEAP_PER_YOUNG = 8;
+    /** But each collection holds up the other nodes too, and takes longer in a large heap. See journal/the-whole-process.md. */
+    private static final int HEAP_PER_YOUNG = 5;
 
-    private static final int MOST_YOUNG_MIB_PER_CORE = 256;
+    private static final int MOST_YOUNG_MIB_PER_CORE = 512;
 
     /** What a node with one core touches as it starts, if it has its machine to itself, and if it is one of several. */
     private static final int OWN_TOUCHED_MIB = 1792;
 
     private static final int LOCAL_TOUCHED_MIB = 320;
+
+    /** Touching more would delay a restart by many seconds. */
+    private static final int MOST_TOUCHED_MIB = 16 << 10;
 
     private static final List<String> ALWAYS = List.of(
             // Making a method suspendable can take it over the size at which the JIT gives up.
@@ -75,7 +81,7 @@ public final class NodeJvm {
             "-XX:CompileCommand=dontinline,*-Protocol::serve*",
             "-XX:CompileCommand=dontinline,*-Protocol::dispatch",
             // With its slow path in it, a stub would be too large to inline into a program's loop.
-            "-XX:CompileCommand=dontinline,idem.engine.channels.Outbox::append",
+            "-XX:CompileCommand=dontinline,idem.engine.calls.Stub::askOutlet",
             // Less than half the usual. Inlining what is already compiled doubled the time spent compiling, for no
             // gain.
             "-XX:InlineSmallCode=1000",
@@ -86,32 +92,49 @@ public final class NodeJvm {
             "-Dio.netty.leakDetection.level=disabled",
             // Loading classes would otherwise cause a full collection early in the first run.
             "-XX:MetaspaceSize=128m",
-            // Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm.
-            "-XX:Tier4InvocationThreshold=50000",
-            "-XX:Tier4CompileThreshold=150000",
-            "-XX:Tier4BackEdgeThreshold=400000",
             // A third of the usual, since a method that is hot by its loops runs slowly until it has had this many
             // calls.
             "-XX:Tier4MinInvocationThreshold=200");
 
-    /** Several threads run this code at once, and until it is optimized they fight over its profile's counters. */
+    /** Ten times the usual. What is hot still gets there at once, and no longer queues behind what is lukewarm. */
+    private static final List<String> HIGH_THRESHOLDS = List.of(
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4CompileThreshold=150000",
+            "-XX:Tier4BackEdgeThreshold=400000");
+
+    /** So many threads lose more in fighting over a profile's counters than compiling costs. See {@code journal/a-node-of-many-cores.md}. */
+    private static final int CORES_FOR_USUAL_THRESHOLDS = 16;
+
+    /**
+     * Several threads run this code at once, and until it is optimized they fight over its profile's counters. The names are whole,
+     * since the JVM would search for each wildcard's text whenever the counter of any method overflowed.
+     */
     private static final List<String> SHARED_SNAPSHOTS = Stream.of(
                     "Admission",
+                    "Admission$Admitter",
+                    "Admission$Newcomers",
                     "ArrayPage",
                     "Column",
+                    "Column$OfPrimitives",
+                    "Column$OfReferences",
                     "FieldPage",
                     "Frontier",
+                    "Frontier$Feed",
                     "IdentityHashes",
                     "IntList",
                     "MarkAndSweep",
+                    "MarkAndSweep$Marker",
                     "ObjectTable",
                     "Page",
+                    "PagedGraph",
                     "Prefetcher",
-                    "Primitive",
+                    "PrimitiveArrayPage",
+                    "PrimitiveField",
                     "References",
                     "StringPage",
-                    "Value")
-            .map(prefix -> "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot." + prefix + "*::*,0.05")
+                    "ValueReader",
+                    "ValueWriter")
+            .map(name -> "-XX:CompileCommand=CompileThresholdScaling,idem.engine.snapshot." + name + "::*,0.05")
             .toList();
 
     private static final List<String> CROWDED = List.of(
@@ -142,8 +165,16 @@ public final class NodeJvm {
     static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
         List<String> options = new ArrayList<>(JvmSettings.OPTIONS);
         options.addAll(ALWAYS);
+        if (cores < CORES_FOR_USUAL_THRESHOLDS) {
+            options.addAll(HIGH_THRESHOLDS);
+        }
         if (cores > 1) {
             options.addAll(SHARED_SNAPSHOTS);
+        }
+        if (cores >= MANY_CORES && heapMiB >= ROOMY_HEAP_MIB) {
+            // Two in three are C2's, so one for each core. Workers get little done while its queue holds their hot
+            // code.
+            options.add("-XX:CICompilerCount=" + Math.min(cores * 3 / 2, MOST_COMPILER_THREADS));
         }
         options.add("-Xmx" + heapMiB + "m");
         boolean ownCollector = chosen.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
@@ -181,8 +212,11 @@ public final class NodeJvm {
             // On a new machine, most of a long pause goes on touching memory for the first time.
             options.add("-XX:+AlwaysPreTouch");
         }
-        // What survives twice is state, or an array that will be used again.
-        options.add("-XX:MaxTenuringThreshold=2");
+        // What survives for longer is state, or an array that will be used again. One core's collections are closer
+        // together.
+        options.add("-XX:MaxTenuringThreshold=" + (cores == 1 ? 2 : 1));
+        // Or the survivors of a young generation that grows could take two thirds of it.
+        options.add("-XX:MinSurvivorRatio=8");
         return options;
     }
 
@@ -191,7 +225,7 @@ public final class NodeJvm {
      * all of a long one goes on touching the memory that the heap grows by.
      */
     private static List<String> oneCoreHeap(int heapMiB, boolean ownMachine) {
-        int touchedMiB = ownMachine ? Math.min(heapMiB / 3 * 2, OWN_TOUCHED_MIB) : LOCAL_TOUCHED_MIB;
+        int touchedMiB = ownMachine ? touchedMiB(heapMiB, 1) : LOCAL_TOUCHED_MIB;
         return List.of("-Xms" + touchedMiB + "m", "-Xmn40m", "-XX:MinHeapFreeRatio=10");
     }
 
@@ -203,11 +237,16 @@ public final class NodeJvm {
         int leastYoungMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
         int mostYoungMiB = Math.clamp(heapMiB / HEAP_PER_YOUNG, leastYoungMiB, MOST_YOUNG_MIB_PER_CORE * cores);
         boolean grows = !ownMachine && leastYoungMiB < mostYoungMiB;
+        int firstMiB = Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores);
         return List.of(
-                "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
+                "-Xms" + (ownMachine ? Math.max(firstMiB, touchedMiB(heapMiB, cores)) : firstMiB) + "m",
                 "-XX:NewSize=" + (grows ? leastYoungMiB : mostYoungMiB) + "m",
                 "-XX:MaxNewSize=" + mostYoungMiB + "m",
                 grows ? "-XX:GCTimeRatio=19" : "-XX:-UseAdaptiveSizePolicy");
+    }
+
+    private static int touchedMiB(int heapMiB, int cores) {
+        return Math.min(heapMiB / 3 * 2, Math.min(OWN_TOUCHED_MIB * cores, MOST_TOUCHED_MIB));
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.blocks.BlockPool;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;
 import java.util.Collections;
@@ -142,6 +143,7 @@ final class MemoryGuard implements AutoCloseable {
     private void guard(Heap heap) throws InterruptedException {
         List<RunWorkers> all = List.copyOf(runs.keySet());
         all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
+        heap.observePassing(passingBytes());
         heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {
@@ -222,11 +224,15 @@ final class MemoryGuard implements AutoCloseable {
 
     /** Collects everything, and returns what is left that a run could be blamed for. */
     private long lastingBytes(Heap heap) {
+        BlockPool.dropShared();
         long liveBytes = heap.liveBytes();
-        long passingBytes = runs.values().stream()
+        return liveBytes - Math.min(passingBytes(), heap.maxBytes() / EXCUSED_DIVISOR);
+    }
+
+    private long passingBytes() {
+        return runs.values().stream()
                 .mapToLong(ward -> ward.passingBytes().getAsLong())
                 .sum();
-        return liveBytes - Math.min(passingBytes, heap.maxBytes() / EXCUSED_DIVISOR);
     }
 
     private static boolean isClear(long growthBytes, Heap heap) {

@@ -8,6 +8,7 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,6 +31,8 @@ final class TcpLinks implements Links {
 
     private final ClusterConfig config;
     private final Peer self;
+    private final Authenticator authenticator;
+    private final CertificateMonitor certificates;
     private final Sockets sockets;
     private final Loop loop;
     private final Counters counters = new Counters();
@@ -55,9 +58,12 @@ final class TcpLinks implements Links {
         this.heapBytes = heapBytes;
         this.config = config;
 
-        sockets = new Sockets(config.credentials(), threads);
+        authenticator = new Authenticator(config, address != null);
+        sockets = new Sockets(authenticator, threads);
         loop = sockets.sharedLoop();
         self = new Peer(address, loop.random().nextLong());
+        certificates = new CertificateMonitor(authenticator, open, loop);
+        certificates.start();
     }
 
     /** Opens a node's port. */
@@ -137,6 +143,20 @@ final class TcpLinks implements Links {
         }
     }
 
+    @Override
+    public Revocations revocations() {
+        return authenticator.revocations();
+    }
+
+    @Override
+    public Optional<String> rejection() {
+        return authenticator.rejection();
+    }
+
+    Authenticator authenticator() {
+        return authenticator;
+    }
+
     Receiver receiver() {
         return Objects.requireNonNull(receiver);
     }
@@ -199,6 +219,7 @@ final class TcpLinks implements Links {
         }
         if (cause instanceof TurnedAwayException || cause instanceof ProtocolException) {
             counters.turnedAway.increment();
+            authenticator.hearObjection(String.valueOf(cause.getMessage()));
             if (self.address() != null) {
                 log.report("dropped the connection with " + Objects.toString(route, "a caller") + ": "
                         + cause.getMessage());
@@ -251,6 +272,7 @@ final class TcpLinks implements Links {
         closed = true;
         open.forEach(connection -> connection.reset("this end is shutting down"));
         sockets.close();
+        certificates.close();
     }
 
     /** Every node calls the leader to join, and the leader must not be left with all of them for peers. */

@@ -22,6 +22,7 @@ final class ProgramWiring extends Anonymous implements Wiring {
     private final StaticObjects statics;
     private final Findings findings;
     private final WiringActivity activity;
+    private final Validations validations;
     private final List<Declaration> declarations = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
 
@@ -40,11 +41,12 @@ final class ProgramWiring extends Anonymous implements Wiring {
         }
     }
 
-    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity) {
+    ProgramWiring(StaticObjects statics, Findings findings, WiringActivity activity, Validations validations) {
         super("wiring");
         this.statics = statics;
         this.findings = findings;
         this.activity = activity;
+        this.validations = validations;
     }
 
     @Override
@@ -54,13 +56,27 @@ final class ProgramWiring extends Anonymous implements Wiring {
     }
 
     @Override
+    public void validate(Runnable check) {
+        activity.requireOpen();
+        StateCopy copy = new StateCopy(Objects.requireNonNull(check, "the check is null"), statics);
+        if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
+            findings.refuseHere(
+                    RefusalCode.LEAKED_REFERENCE,
+                    "the check that Wiring.validate is given holds a reference, a publisher, the wiring or its input",
+                    "open the files first, and let the check use only those and plain data");
+        } else {
+            validations.begin((Runnable) copy.result());
+        }
+    }
+
+    @Override
     public <T> T declare(String name, Class<T> type) {
         activity.requireOpen();
         if (!names.add(Objects.requireNonNull(name, "an object's name is null"))) {
             findings.refuseHere(
                     RefusalCode.BAD_WIRING, "two objects are named " + name, "give each object a name of its own");
         }
-        if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+        if (hasLoneSurrogate(name)) {
             findings.refuseHere(
                     RefusalCode.BAD_WIRING,
                     "the name " + name + " holds half of a surrogate pair",
@@ -108,7 +124,13 @@ final class ProgramWiring extends Anonymous implements Wiring {
             callees[i] = (int) copy.references().get(i).id();
         }
         declared.node = new Node(
-                declared.name, declared.type, state, ownStatics, findings.location(), callees, copy.publishers());
+                declared.name,
+                declared.type,
+                state,
+                ownStatics,
+                findings.location(),
+                callees,
+                List.copyOf(copy.publishers()));
     }
 
     @Override
@@ -148,6 +170,15 @@ final class ProgramWiring extends Anonymous implements Wiring {
             nodes.add(Node.undefined(declared.name, declared.type, declared.location));
         }
         return nodes;
+    }
+
+    private static boolean hasLoneSurrogate(String name) {
+        for (int at = 0; at < name.length(); at++) {
+            if (Character.isSurrogate(name.charAt(at))) {
+                return name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE);
+            }
+        }
+        return false;
     }
 
     private int idOf(Object reference, String method) {

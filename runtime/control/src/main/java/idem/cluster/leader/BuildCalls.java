@@ -1,0 +1,79 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
+import idem.engine.run.RunState;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Has nodes check and wire programs, each for its own build. Only the control thread may call it. */
+record BuildCalls(Term term, Calls calls) {
+
+    /**
+     * Asks until the node has done the work, and completes on the control thread. It fails if the node is lost first, or the
+     * term ends. Cancelling it ends the asking, and so the work.
+     */
+    CompletableFuture<Reply> ask(NodeRecord node, Request.ForBuild request) {
+        var answer = new CompletableFuture<Reply>();
+        poll(node, request, answer);
+        return answer;
+    }
+
+    /** Has a {@code node} wire a run anew, and cut it for some {@code nodes}, as {@link #ask} does. */
+    CompletableFuture<Reply> rewire(RunRecord run, NodeRecord node, List<NodeRecord> nodes) {
+        RunState state = run.state();
+        if (state.wiringInput().isEmpty()) {
+            return CompletableFuture.completedFuture(new Reply.Refused("its build kept too little to wire it anew"));
+        }
+        return ask(
+                node,
+                new Request.Rewire(
+                        node.who().build(),
+                        term.ledger().locate(state.packs().getLast()),
+                        term.ledger().locate(state.wiringInput().getFirst()),
+                        run.origin().checks().audit(),
+                        nodes.size(),
+                        nodes.stream().mapToInt(each -> each.who().cores()).sum()));
+    }
+
+    /** Picks one of those with the most cores, which probably have the most memory too. */
+    NodeRecord chooseLargest(List<NodeRecord> nodes) {
+        int mostCores =
+                nodes.stream().mapToInt(node -> node.who().cores()).max().orElseThrow();
+        List<NodeRecord> largest =
+                nodes.stream().filter(node -> node.who().cores() == mostCores).toList();
+        return largest.get(term.loop().random().nextInt(largest.size()));
+    }
+
+    private void poll(NodeRecord node, Request.ForBuild request, CompletableFuture<Reply> answer) {
+        if (!isLive(node) || term.voter().leadingTerm() != term.leader().term()) {
+            answer.completeExceptionally(new IOException(node + " or the leader was lost before the work was done"));
+        }
+        if (answer.isDone()) {
+            return;
+        }
+        var _ = calls.send(node.address(), request, Timeouts.ANSWER)
+                .whenCompleteAsync(
+                        (reply, _) -> {
+                            if (reply == null || reply instanceof Reply.NotYet) {
+                                term.loop().after(Timeouts.RETRY, () -> poll(node, request, answer));
+                            } else {
+                                answer.complete(reply);
+                            }
+                        },
+                        term.loop());
+    }
+
+    private boolean isLive(NodeRecord node) {
+        return term.ledger()
+                .roster()
+                .disk(node.disk())
+                .filter(now -> now.node() == node.node() && now.isLive())
+                .isPresent();
+    }
+}
