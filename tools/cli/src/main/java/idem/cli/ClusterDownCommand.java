@@ -1,9 +1,11 @@
 package idem.cli;
 
 import idem.cluster.local.LocalCluster;
+import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
+import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +19,7 @@ final class ClusterDownCommand extends Subcommand {
     @Override
     public Integer call() throws InterruptedException {
         long stopped = Setup.attempt(() -> LocalCluster.stopAll(cluster.folder()));
-        if (stillAnswers()) {
+        if (stillAnswers(stopped)) {
             throw CommandException.runFailed("the cluster in " + cluster.folder() + " still answers (nodes stopped: "
                     + stopped + "); nodes that `idem node` started must be stopped by hand");
         }
@@ -25,11 +27,16 @@ final class ClusterDownCommand extends Subcommand {
         return ExitCode.DONE;
     }
 
-    private boolean stillAnswers() throws InterruptedException {
+    private boolean stillAnswers(long stopped) throws InterruptedException {
         try {
             ClusterConfig config = cluster.load();
             var _ = ConnectivityCheck.find(config.in(ClusterGeneration.FIRST), config.founders());
             return true;
+        } catch (TurnedAwayException | BadSetupException e) {
+            throw CommandException.runFailed(
+                    "the cluster in " + cluster.folder() + " may still be up (nodes stopped: " + stopped
+                            + "), since it could not be asked: " + e.getMessage(),
+                    e);
         } catch (IOException _) {
             return false;
         }

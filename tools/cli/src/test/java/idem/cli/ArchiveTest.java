@@ -108,6 +108,7 @@ class ArchiveTest {
         String damaged =
                 ArchiveOption.open(elsewhere.toString()).runs().getFirst().identity();
         assertThat(idem(0, "retention", "2s")).contains("not yet archived");
+        assertThat(idem(0, "changes")).contains("set retention to 2s, sparing what is not archived");
         idem(0, "submit", "hello", "--name=followed");
 
         assertThat(runsOnceRidOf("followed")).contains("damaged", "late");

@@ -122,6 +122,7 @@ class RolesTest {
         as("owner", 0, "cluster", "revoke", serialOf("ann"));
 
         assertThat(waiting.get()).contains("of ann has been revoked");
+        assertThat(as("ann", 1, "cluster", "down")).contains("may still be up", "of ann has been revoked");
         assertThat(as("owner", 0, "cluster", "certificates"))
                 .containsPattern(serialOf("ann") + ".*revoked")
                 .containsPattern(serialOf("new/ann") + ".*valid");

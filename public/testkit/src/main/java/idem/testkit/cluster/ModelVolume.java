@@ -98,7 +98,7 @@ final class ModelVolume implements Volume {
     }
 
     @Override
-    public boolean hold(String sha256, long readWithinMs) {
+    public boolean hold(String sha256, int size, long readWithinMs) {
         if (disk.hasDurable(sha256)) {
             writtenMs.put(sha256, Math.max(stamped(sha256).writtenMs() + 1, nowMs()));
         }

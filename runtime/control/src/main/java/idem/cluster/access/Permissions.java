@@ -1,6 +1,7 @@
 package idem.cluster.access;
 
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -20,8 +21,11 @@ import java.util.regex.Pattern;
 public final class Permissions {
     private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
-    /** More than any restore from a backup forgets, and too few to use the numbers up. */
-    private static final long MOST_NUMBERS_SKIPPED = 1_000_000;
+    /** This leaves half of the numbers that a {@link idem.cluster.transport.RunTag} can hold. */
+    private static final long HIGHEST_NUMBER_SKIPPED = Integer.MAX_VALUE;
+
+    /** Each hold or release must be later than the last, so there must always be later times. */
+    private static final long LATEST_HOLD_MS = Long.MAX_VALUE / 2;
 
     private Permissions() {}
 
@@ -46,14 +50,11 @@ public final class Permissions {
                     Request.Inspect _,
                     Request.ReadLog _ -> Role.READER;
             case Request.Submit submit -> isNew(submit) ? Role.SUBMITTER : Role.NODE;
-            case Request.BeginCheck _,
-                    Request.GiveUp _,
-                    Request.SkipRuns _,
-                    Request.Cancel _,
-                    Request.Delete _,
-                    Request.Archived _ -> Role.SUBMITTER;
-            case Request.Hold _,
-                    Request.Retain _,
+            case Request.SkipRuns skip -> skip.lastRun() <= HIGHEST_NUMBER_SKIPPED ? Role.SUBMITTER : Role.NODE;
+            case Request.BeginCheck _, Request.GiveUp _, Request.Cancel _, Request.Delete _, Request.Archived _ ->
+                Role.SUBMITTER;
+            case Request.Hold hold -> hold.atMs() <= LATEST_HOLD_MS ? Role.OPERATOR : Role.NODE;
+            case Request.Retain _,
                     Request.Drain _,
                     Request.Drained _,
                     Request.Remove _,
@@ -134,9 +135,6 @@ public final class Permissions {
             case Request.Submit twin
             when twin.origin().checks().isTwin() ->
                 unlessOwn(submitter, twin.origin().checks().twinOf(), ledger);
-            case Request.SkipRuns(long lastRun)
-            when lastRun > ledger.lastRun() + MOST_NUMBERS_SKIPPED ->
-                Optional.of("only an operator may skip the runs' numbers up to " + lastRun);
             default -> Optional.empty();
         };
     }
@@ -156,10 +154,11 @@ public final class Permissions {
                                 + "; ask its submitter, or an operator");
     }
 
-    /** Any other state could name results that no program made, or checkpoints that no node wrote. */
+    /** Any other state could name results that no program made, checkpoints that no node wrote, or blobs for which no disk is asked. */
     private static boolean isNew(Request.Submit submit) {
         RunState state = submit.state();
         return UUID.matcher(submit.identity()).matches()
+                && state.durableBlobs().stream().allMatch(Origin::isKnown)
                 && state.equals(RunState.submitted(
                                 state.plan(),
                                 state.packs(),

@@ -139,10 +139,17 @@ class PermissionsTest {
                                 new Request.Delete(BOBS),
                                 new Request.Archived(Set.of(ANNS, BOBS)),
                                 new Request.Delete("to come"),
-                                twinOf(BOBS),
-                                new Request.SkipRuns(Long.MAX_VALUE))
+                                twinOf(BOBS))
                         .map(objection))
                 .allMatch(Optional::isPresent);
+    }
+
+    @Test
+    void aSubmitterSkipsNumbersButNotAllOfThem() {
+        assertThat(reaches(Role.SUBMITTER, Service.CLIENT, new Request.SkipRuns(1_000)))
+                .isTrue();
+        assertThat(reaches(Role.SUBMITTER, Service.CLIENT, new Request.SkipRuns(Long.MAX_VALUE)))
+                .isFalse();
     }
 
     private static Request.Submit twinOf(String identity) {

@@ -178,6 +178,8 @@ public final class BlobFolder implements Volume {
 
     @Override
     public byte @Nullable [] read(String sha256, int size, int offset) throws IOException {
+        // A seek that failed would be held against the copy.
+        Objects.checkFromToIndex(offset, size, size);
         for (Copy copy : copiesOf(sha256)) {
             try (RandomAccessFile file = new RandomAccessFile(pathOf(copy).toFile(), "r")) {
                 if (file.length() == size) {
@@ -207,7 +209,7 @@ public final class BlobFolder implements Volume {
     }
 
     @Override
-    public boolean hold(String sha256, long readWithinMs) throws IOException {
+    public boolean hold(String sha256, int size, long readWithinMs) throws IOException {
         Copy copy = new Copy(sha256, new RetentionClass.Durable());
         synchronized (this) {
             // A stamp that stayed the same would still match a survey that was made in this millisecond.
@@ -219,7 +221,9 @@ public final class BlobFolder implements Volume {
         if (readMs == null || nowMs() - readMs >= readWithinMs || !Files.exists(pathOf(copy))) {
             verify(copy);
         }
-        return readBackMs.containsKey(sha256) && !unsynced.contains(sha256);
+        return readBackMs.containsKey(sha256)
+                && !unsynced.contains(sha256)
+                && pathOf(copy).toFile().length() == size;
     }
 
     @Override
@@ -290,7 +294,7 @@ public final class BlobFolder implements Volume {
     /** A checkpoint can be recomputed, so its pieces' checksums are enough, and it is not hashed again by each holder. */
     private void shelve(Path whole, Copy copy) throws IOException {
         if (copy.shelf instanceof RetentionClass.Durable && !Sha256.of(whole).equals(copy.sha256)) {
-            throw new IOException("blob " + copy.sha256 + " did not read back as it was written to " + whole);
+            throw new WrongHashException(copy.sha256, whole);
         }
         synchronized (this) {
             if (copy.shelf instanceof RetentionClass.Durable && Files.notExists(pathOf(copy))) {

@@ -52,9 +52,10 @@ public sealed interface BlobRequest {
 
     /**
      * Asks which of some durable blobs the disk holds, and has it count those as just written, so that no collection that
-     * is under way takes them. It reads back each that it has not read within so many milliseconds.
+     * is under way takes them. It reads back each that it has not read within so many milliseconds. It denies a hash
+     * that any of them gives the wrong size.
      */
-    record Hold(List<String> hashes, long readWithinMs) implements BlobRequest {}
+    record Hold(List<BlobRef> blobs, long readWithinMs) implements BlobRequest {}
 
     /** Says that the control group has recorded some results. The answer means that the disk has synced that fact. */
     record Confirm(long run, String runIdentity, RunSerial serial, List<SavedResult> results) implements BlobRequest {}

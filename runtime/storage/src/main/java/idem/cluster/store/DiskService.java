@@ -13,9 +13,11 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests for this node's disk.  */
@@ -66,7 +68,7 @@ final class DiskService implements RequestHandler {
     @Override
     public CompletableFuture<byte[]> answer(Peer from, byte[] body) {
         return CompletableFuture.completedFuture(body)
-                .thenComposeAsync(bytes -> serve(requestIn(bytes)), volume.io())
+                .thenComposeAsync(bytes -> serve(from, requestIn(bytes)), volume.io())
                 .thenApply(Disks.ANSWERS::encode);
     }
 
@@ -97,9 +99,9 @@ final class DiskService implements RequestHandler {
     }
 
     /** May block on the disk. */
-    private CompletableFuture<BlobAnswer> serve(BlobRequest request) {
+    private CompletableFuture<BlobAnswer> serve(Peer from, BlobRequest request) {
         return switch (request) {
-            case BlobRequest.Write write -> write(write);
+            case BlobRequest.Write write -> write(write, from.principal().isNode());
             case BlobRequest.Read(String sha256, int size, int offset) ->
                 onDisk(() -> {
                     byte[] piece = volume.read(sha256, size, offset);
@@ -117,10 +119,7 @@ final class DiskService implements RequestHandler {
                 layer.size() > LARGEST_LAYER_BYTES || volume.roomForLayers() - layer.size() < BlobStore.HEADROOM_BYTES
                         ? CompletableFuture.completedFuture(new BlobAnswer.Declined())
                         : replicateLayer(layer);
-            case BlobRequest.Hold(List<String> hashes, long readWithinMs) ->
-                onDisk(() -> new BlobAnswer.Held(hashes.stream()
-                        .filter(sha256 -> hold(sha256, readWithinMs))
-                        .toList()));
+            case BlobRequest.Hold(List<BlobRef> blobs, long readWithinMs) -> onDisk(() -> holdAll(blobs, readWithinMs));
             case BlobRequest.Confirm(long run, String identity, RunSerial serial, List<SavedResult> results) ->
                 change(() -> timed(0, () -> names.confirm(run, identity, serial, results)));
             case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
@@ -135,8 +134,8 @@ final class DiskService implements RequestHandler {
     }
 
     /** A result's name is synced beside its bytes, and not after them, so that it is saved no later. */
-    private CompletableFuture<BlobAnswer> write(BlobRequest.Write write) {
-        CompletableFuture<BlobAnswer> written = change(() -> store(write));
+    private CompletableFuture<BlobAnswer> write(BlobRequest.Write write, boolean isFromNode) {
+        CompletableFuture<BlobAnswer> written = change(() -> store(write, isFromNode));
         ResultLabel label = write.label();
         return label == null
                 ? written
@@ -160,7 +159,7 @@ final class DiskService implements RequestHandler {
                     Content content = new Content(new RetentionClass.Durable(), blob.sha256(), bytes, null);
                     for (BlobRequest.Write write :
                             content.writes(disks.loop().random().nextLong())) {
-                        store(write);
+                        store(write, true);
                     }
                 }))
                 .whenComplete((_, _) -> ended.complete(null));
@@ -184,9 +183,20 @@ final class DiskService implements RequestHandler {
         });
     }
 
-    private boolean hold(String sha256, long readWithinMs) {
+    private BlobAnswer holdAll(List<BlobRef> blobs, long readWithinMs) {
+        Set<String> denied = blobs.stream()
+                .filter(blob -> !hold(blob, readWithinMs))
+                .map(BlobRef::sha256)
+                .collect(Collectors.toSet());
+        return new BlobAnswer.Held(blobs.stream()
+                .map(BlobRef::sha256)
+                .filter(sha256 -> !denied.contains(sha256))
+                .toList());
+    }
+
+    private boolean hold(BlobRef blob, long readWithinMs) {
         try {
-            return volume.hold(sha256, readWithinMs);
+            return volume.hold(blob.sha256(), blob.size(), readWithinMs);
         } catch (IOException e) {
             log.report("a blob could not be read; check this node's disk: " + e.getMessage());
             return false;
@@ -205,10 +215,13 @@ final class DiskService implements RequestHandler {
         }
     }
 
-    private void store(BlobRequest.Write piece) throws IOException {
+    private void store(BlobRequest.Write piece, boolean isFromNode) throws IOException {
         try {
             timed(piece.size(), () -> volume.write(piece));
         } catch (IOException e) {
+            if (e instanceof WrongHashException && !isFromNode) {
+                throw new IllegalArgumentException("the upload does not have the hash " + piece.sha256(), e);
+            }
             refusedNs = disks.loop().nanoTime();
             throw e;
         }

@@ -33,7 +33,11 @@ public final class Holders {
      */
     public CompletableFuture<List<String>> ask(Disk disk, List<BlobRef> blobs, Duration readWithin) {
         var hold = new BlobRequest.Hold(
-                blobs.stream().map(BlobRef::sha256).distinct().toList(), readWithin.toMillis());
+                blobs.stream()
+                        .map(blob -> new BlobRef(blob.sha256(), blob.size(), List.of()))
+                        .distinct()
+                        .toList(),
+                readWithin.toMillis());
         // This allows for a disk as slow as 1 MB/s.
         Duration timeout = Timeouts.SLOW_ANSWER.plusMillis(
                 blobs.stream().mapToLong(blob -> 10 + blob.size() / 1_000).sum());

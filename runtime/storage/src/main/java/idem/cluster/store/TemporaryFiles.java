@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -46,6 +47,7 @@ final class TemporaryFiles {
      */
     @Nullable
     Path write(BlobRequest.Write write, long roomBytes) throws IOException {
+        Objects.checkFromIndexSize(write.offset(), write.piece().length(), write.size());
         if (Content.checksum(write.piece()) != write.checksum()) {
             throw new IllegalStateException("a piece of blob " + write.sha256() + " was damaged on its way");
         }

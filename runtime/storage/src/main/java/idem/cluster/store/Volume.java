@@ -27,8 +27,8 @@ public interface Volume extends AutoCloseable {
     /** Drops the corrupt copies of a blob, and says whether a sound one is left. */
     boolean verify(String sha256) throws IOException;
 
-    /** Says whether there is a sound durable copy, as {@link BlobRequest.Hold} asks. */
-    boolean hold(String sha256, long readWithinMs) throws IOException;
+    /** Says whether there is a sound durable copy of this size, as {@link BlobRequest.Hold} asks. */
+    boolean hold(String sha256, int size, long readWithinMs) throws IOException;
 
     /** Lists {@code most} of the durable copies at most, of those whose hashes follow {@code after}. */
     BlobAnswer.Stock stock(String after, int most) throws IOException;
