@@ -14,19 +14,24 @@ import java.util.stream.IntStream;
  * central --> dispatcher --/--> worker --> hub --> central
  * </pre>
  *
- * That holds where most objects feed merges, and nodes are so many that each would send a little to many others. Otherwise
- * objects stay with their only sender, which keeps requests from queueing on two nodes.
+ * That holds where most objects feed merges, unless a few nodes would exchange them all in bulk. Otherwise objects stay with
+ * their only sender, which keeps requests from queueing on two nodes. Where many nodes exchange them in bulk, their links set
+ * the pace. A merge then shares its senders' shard if it fits, so that no recovery can part them.
  *
  * @param merges by object: the merge that it feeds and stays with, or -1
  * @param parents by object: that merge, or else its only sender, or -1
+ * @param joinsMerges whether merges that fit are in their senders' shards
  */
-record Roles(Role[] roles, int[] merges, int[] parents) {
+record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
     private static final int LEAST_DEGREE = 32;
     private static final int TIMES_USUAL_DEGREE = 8;
     private static final int SHARDS_FED = 4;
 
     /** Two nodes with this many references between them fill large packets, wherever the graph is cut. */
     private static final int REFERENCES_IN_BULK = 32;
+
+    /** Among so many, some node's link is slow in every round, and a merge with senders on all of them waits for it. */
+    private static final int MANY_NODES = 16;
 
     /** A test that more than one object in this many pass has found the graph's ordinary workers, not its hubs. */
     private static final int RARITY = 16;
@@ -46,10 +51,11 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
         Role(int workerShardsEach) {
             this.workerShardsEach = workerShardsEach;
         }
+    }
 
-        int mostShards(int workerShards) {
-            return Math.ceilDiv(workerShards, workerShardsEach);
-        }
+    /** Dispatchers whose requests are nearly all that crosses get twice their usual shards, which halves their turns and replays. */
+    int mostShards(Role role, int workerShards) {
+        return Math.ceilDiv((joinsMerges && role == Role.DISPATCHER ? 2 : 1) * workerShards, role.workerShardsEach);
     }
 
     static Roles of(Graph graph, int shards, int nodes) {
@@ -75,9 +81,17 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
 
         long manySenders = Math.max(LEAST_DEGREE, TIMES_USUAL_DEGREE * graph.edges() / graph.size());
         long manyReceivers = Math.max(manySenders, (long) SHARDS_FED * graph.size() / shards);
+        int[] feeders = new int[graph.size()];
+        IntStream.of(merges).filter(merge -> merge >= 0).forEach(merge -> feeders[merge]++);
+        int mostFitting = isInBulk(IntStream.of(feeders).sum(), nodes) ? graph.size() / shards : 0;
+        IntPredicate fitsWithFeeders =
+                object -> 2 * feeders[object] > graph.fanIn(object) && feeders[object] <= mostFitting;
         markIfRare(
-                roles, Role.HUB, object -> graph.fanIn(object) >= manySenders || graph.fanOut(object) >= manyReceivers);
-        return new Roles(roles, merges, parents);
+                roles,
+                Role.HUB,
+                object -> (graph.fanIn(object) >= manySenders && !fitsWithFeeders.test(object))
+                        || graph.fanOut(object) >= manyReceivers);
+        return new Roles(roles, merges, parents, mostFitting > 0);
     }
 
     private static int[] mergesFed(Graph graph, Role[] roles, int nodes) {
@@ -93,10 +107,14 @@ record Roles(Role[] roles, int[] merges, int[] parents) {
                 })
                 .toArray();
         long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
-        if (2 * feeders < graph.size() || feeders >= (long) REFERENCES_IN_BULK * nodes * nodes) {
+        if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
             Arrays.fill(merges, -1);
         }
         return merges;
+    }
+
+    private static boolean isInBulk(long references, int nodes) {
+        return references >= (long) REFERENCES_IN_BULK * nodes * nodes;
     }
 
     private static void markIfRare(Role[] roles, Role role, IntPredicate test) {
