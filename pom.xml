@@ -30,7 +30,6 @@
     <module>public/client</module>
     <module>tools/cli</module>
     <module>bench</module>
-    <module>testing/audit</module>
     <module>testing/fuzzer</module>
     <module>testing/runner</module>
   </modules>

@@ -1,6 +1,6 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
-import archiving, check_keeping, check_queue, deleting, recomputing, records, renting, spilling
+import access, archiving, check_keeping, check_queue, dealing, deleting, recomputing, records, renting, spilling, upgrading
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
@@ -83,7 +83,7 @@ def check(events):
         if not holds:
             broken.append((promise, why))
 
-    for part in archiving, check_keeping, check_queue, deleting, recomputing, renting, spilling:
+    for part in access, archiving, check_keeping, check_queue, dealing, deleting, recomputing, renting, spilling, upgrading:
         for holds, promise, why in part.judge(events):
             need(holds, promise, why)
     # Those have judged the commands that must fail, and the runs of an earlier build.
@@ -208,7 +208,7 @@ def check(events):
         if e.get("job") == "Racing":
             need(rc in ((3,) if e.get("calm") else (1, 3, "killed")) and " is run " not in e["err"], "P4", said)
             continue
-        if e["client"] == "stranger":
+        if e["client"].startswith("stranger"):
             need(rc != 0 and not answer.get("nodes"), "D22", "without the key, " + said)
             continue
         need(rc in (0, 1) or (rc == 2 and forgetful(e)) or (rc == "killed" and e.get("dies")) or (rc == 2 and e["op"].startswith("cluster")), "D11", said)
@@ -231,6 +231,7 @@ def check(events):
         elif e["op"] in ("submit", "wait"):
             need(rc != 0 or "--detach" in e["args"], "D11", said)
         if e["op"] == "results" and "results" in answer:
+            need(len({r["name"] for r in answer["results"]}) == len(answer["results"]), "P3", "it lists a result twice: " + said)
             states = {"saved", "unconfirmed"} if any(e["t1"] > g["t0"] for g in of("new_group")) else {"saved"}
             need(all(r["state"] in states for r in answer["results"]) or e.get("offline") or forgetful(e), "P2", said)
             need(rc != 0 or "files" not in e or set(e["files"]) == {r["name"] for r in answer["results"]}, "D11", said)
@@ -247,9 +248,8 @@ def check(events):
     for e in of("replays"):
         first, second = e["outputs"]
         need(first and first == second, "D28", f"two replays of one schedule gave {e['outputs']}")
-    for e in (e for e in of("fault") if e["kind"] == "other_build"):
-        for s in (s for s in of("status") if s["rc"] == 0):
-            need(all(n["address"] != e["address"] for n in live_in(s)), "D21", f"a node of another build is live in {told(s)}")
+    for e in of("uncertified"):
+        need(not e["admitted"], "D22", f"node {e['node']} did not turn away a peer that has no certificate")
     for e in of("dashboard"):
         need(e["served"], "D22", "the dashboard gave no answer on loopback")
         for probe, code in e["probes"].items():
@@ -335,6 +335,11 @@ def plant_mistakes(events):
         ("a result that vanishes", "P2", lambda r: r.append({**copy.deepcopy(fetch(r)), "t0": 1e6, "t1": 1e6})
          or r[-1]["json"]["results"].pop()),
         ("a request served twice", "P3", lambda r: follow(r)["json"]["requests_by_method"].update(x=1)),
+        ("a result that is listed twice", "P3", lambda r: fetch(r)["json"]["results"].append(fetch(r)["json"]["results"][-1])),
+        ("a finished run that lacks a result", "P1", lambda r: old_run(r).update(results=1)),
+        ("a result that is said to be gone", "P2", lambda r: fetch(r).update(err="the result is gone")),
+        ("a run that can't be read in the calm", "P2", lambda r: fetch(r).update(rc=1, json={}, files={}, calm=True)),
+        ("a cluster that is silent in the calm", "U1", lambda r: next(e for e in r if e["op"] == "calm_ends").update(answers=False)),
         ("a racy program that is accepted", "P4", lambda r: follow(r).update(job="Racing")),
         ("a listing in another order", "D1", lambda r: r.append(copy.deepcopy(fetch(r))) or r[-1]["json"]["results"].reverse()),
         ("one submission with two runs", "D2", lambda r: last(r, "status")["json"]["runs"].append(
@@ -354,6 +359,11 @@ def plant_mistakes(events):
         ("a warning that something was not found", "P2", lambda r: fetch(r).update(err=INPUTS_GONE)),
         ("a followed run whose result is later not listed", "P2", lambda r: follow(r)["files"].update(x="0" * 64)),
         ("data folders without the results", "D16", lambda r: [e.update(files={}) for e in r if e.get("offline")])]
+    if events[0]["scenario"] == "lost_state":
+        ways += [("a run that fails though its state is at hand", "P5",
+                  lambda r: r.remove(next(e for e in r if e.get("kind") == "lost_state"))),
+                 ("a cancelled run that goes on", "D4",
+                  lambda r: next(run for run in last(r, "status")["json"]["runs"] if run["phase"] == "cancelled").update(phase="running"))]
     before = set(check(events)[0])
     for way, promise, spoil in ways:
         record = copy.deepcopy(events)

@@ -4,6 +4,8 @@ from lab import HERE, sh
 
 ONCE = "Counting-once"  # It is run only at the start, so that no later run can make good the loss of its results.
 ENDLESS = "Serving-endless"  # Only a scenario that will stop it submits this.
+LONG = "Passing-long"  # Only a scenario that needs a run to outlast a node submits this.
+FRESH = "Clearing Carousel Locks Harvest Vaults Granaries Sluices Caravans Monsoon Fisheries Orchards Convoys".split()
 
 
 def draw_jobs(rng, scale):
@@ -48,7 +50,20 @@ def draw_streams(rng, scale):
     return {"Streaming-a": dict(ranges=5, work=int(2000000 * scale)), **{job: usual[job] for job in (ONCE, "Counting-a", "catloss")}}
 
 
-WORKLOADS = {"streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples}
+def draw_fresh_jobs(rng, scale):
+    """Five runs in six get a new seed and length, so that no other run can make good the loss of their results."""
+    return {**{job: dict(seed=0, scale=int(20 * scale)) for job in FRESH}, ONCE: draw_jobs(rng, scale)[ONCE]}
+
+
+def draw_special_jobs(rng, scale):
+    """The usual jobs, and those that only one audit needs."""
+    usual = draw_jobs(rng, scale)
+    return {**usual, LONG: dict(seed=rng.randrange(1 << 30), chains=3, holders=2, rounds=3000, large=2000, work=100000),
+            "Swelling": dict(seed=rng.randrange(1 << 30), mebibytes=150)}
+
+
+WORKLOADS = {"fresh": draw_fresh_jobs, "streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples,
+             "special": draw_special_jobs}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 PUBLISHING = """package probe;
@@ -71,6 +86,7 @@ class Clients:
     def __init__(self, lab, seed, scale, only, workload):
         self.lab, self.seed, self.stop, self.threads, self.jobs = lab, seed, threading.Event(), [], {}
         self.places, self.cancelling, self.submitting = lambda: [], 0.12, True
+        self.scale, self.variants = scale, {}
         self.jar = self.build(f"{lab.dir}/probe.jar", *glob.glob(f"{HERE}/programs/*.java"))
         for job, settings in WORKLOADS[workload](random.Random(seed), scale).items():
             if job != ONCE and not re.search(only, job):
@@ -116,7 +132,17 @@ class Clients:
             return [job, *self.jobs[job]]
         jar = self.lab.fresh(job + "~") + ".jar"
         os.link(self.jar, jar)
-        return [jar, "--program", job.split("-")[0], *self.jobs[job]]
+        return [jar, "--program", job.split("-")[0], *(self.variants.get(job) or self.jobs[job])]
+
+    def vary(self, rng, job):
+        """Returns a new job of the same program, once the reference has run it."""
+        seed = rng.randrange(1 << 30)
+        variant = f"{job}-{seed}"
+        self.variants[variant] = [f"--set=seed={seed}", f"--set=scale={rng.randint(1, int(40 * self.scale))}"]
+        answer = self.lab.ask("reference", *self.program(variant), "--fast", out=True, job=variant)
+        if "receipt" not in answer["json"]:
+            raise RuntimeError(f"the reference gave no answer for {variant}: {answer['err']}")
+        return variant
 
     def submit(self, job, *options, **how):
         return self.lab.ask("submit", *self.program(job), *DOOMS.get(job, ()), *options, job=job, **how)
@@ -124,13 +150,13 @@ class Clients:
     def any_job(self):
         return next(job for job in self.jobs if job != "Racing" and "halts" not in job and job not in (*DOOMS, ONCE))
 
-    def begin(self, submitters, think):
+    def begin(self, submitters, most_running, think):
         """Runs one job without faults, which also makes a cache of classes that halves what each later client costs."""
         lab, plain = self.lab, self.lab.client_jvm
         lab.client_jvm = f"{plain} -XX:ArchiveClassesAtExit={lab.dir}/client.jsa"
         self.first_results = set(self.submit(ONCE, out=True)["files"].values())
         lab.client_jvm = f"{plain} -XX:SharedArchiveFile={lab.dir}/client.jsa"
-        self.most_running, self.think = submitters + 1, think
+        self.most_running, self.think = most_running, think
         for i, step in enumerate([self.submitter] * submitters + [self.watcher, self.reader, self.reader]):
             self.threads.append(threading.Thread(target=self.repeat, args=(step, f"{step.__name__}{i}"), daemon=True))
             self.threads[-1].start()
@@ -146,15 +172,22 @@ class Clients:
         return [run for run in self.lab.status()["json"]["runs"] if phase in (None, run["phase"].replace("queued", "running"))]
 
     def submitter(self, rng, **how):
-        job, way = rng.choice([job for job in self.jobs if job not in (ONCE, ENDLESS)]), rng.random()
+        job, way = rng.choice([job for job in self.jobs if job not in (ONCE, ENDLESS, LONG)]), rng.random()
         if len(self.runs("running")) >= self.most_running or not self.submitting:
             return
+        fresh = job in FRESH
+        if fresh and rng.random() < 5 / 6:
+            job = self.vary(rng, job)
+            if self.stop.is_set():
+                return
         if rng.random() < self.cancelling:
             if run := self.submit(job, "--detach", **how)["json"].get("run"):
                 self.stop.wait(rng.uniform(0, rng.choice([0.5, 6])))
                 self.lab.ask("cancel", run, **how)
         elif way < 0.55:
-            self.submit(job, out=True, limit=900, **how)
+            answer = self.submit(job, out=True, limit=900, **how)
+            if fresh and "receipt" in answer["json"]:
+                self.lab.ask("trace", answer["json"]["identity"], limit=25, dies=True, just_saved=sorted(answer["files"]), **how)
         elif way < 0.6:
             self.submit(job, out=True, limit=900, nap=(rng.uniform(0.5, 4), rng.uniform(2, 40)), **how)
         elif way < 0.75:

@@ -1,8 +1,9 @@
 """Real node processes, each in a network namespace of its own, and a record of all that is done to them or asked of them."""
-import collections, contextlib, fcntl, glob, hashlib, json, os, shutil, signal, struct, subprocess, sys, threading, time, zipfile
+import collections, contextlib, fcntl, functools, glob, hashlib, json, os, re, shutil, signal, struct, subprocess, sys, threading, time, zipfile
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/failures.md.
+BUILD = r"\d[\d.]+\+[0-9a-f]{12}"
 DELAYS_MS = 20, 100, 350, 900
 SYNCS_LIE, SYNCS_HANG, ALL_HANGS = -1, 1, 2  # As in machine.c.
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
@@ -71,17 +72,28 @@ def manifest_checks(path):
     return next((line.split()[2:] for line in open(path) if line.startswith("run ")), []) if os.path.exists(path) else []
 
 
-def manifest_digest(path):
-    """Leaves out the two things that may differ between equal runs here: the identity and the jar's name."""
+def manifest_build(path):
+    return next(iter(re.findall(BUILD, open(path).read())), None) if os.path.exists(path) else None
+
+
+@functools.cache
+def build_of(idem: str) -> str:
+    return re.search(BUILD, sh(idem, "--version"))[0]
+
+
+def manifest_digest(path, aliases):
+    """Leaves out what may differ between equal runs here: the identity, the jar's name, and a build that `aliases` maps to another."""
     if not os.path.exists(path):
         return None
     lines = [" ".join(l.split()[:3]) if l.startswith("program ") else l for l in open(path) if not l.startswith("run ")]
-    return hashlib.sha256("".join(lines).encode()).hexdigest()
+    return hashlib.sha256(re.sub(BUILD, lambda build: aliases.get(build[0], build[0]), "".join(lines)).encode()).hexdigest()
 
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
                  own_folders=False, node_options=lambda node: [], init_options=(), archived=False, jvm_options=""):
+        self.aliases = {}  # The build from which each other one was made.
+        self.builds = {}  # The command of each node or client that does not use self.idem.
         self.node_options, self.init_options, self.archive = node_options, list(init_options), f"{scratch}/archive"
         if archived:
             os.makedirs(self.archive)
@@ -234,8 +246,10 @@ class Lab:
         sh(self.idem, "cluster", "init", "--cluster", self.conf, *self.init_options, *options, *map(self.address, founders))
 
     def init_stranger(self, founders):
-        """Gives the client `stranger` the folder of another cluster at the same addresses."""
+        """Gives the client `stranger` the folder of another cluster at the same addresses, and two more clients half of that."""
         sh(self.idem, "cluster", "init", "--cluster", f"{self.dir}/conf-stranger", *map(self.address, founders))
+        for client, names in ("stranger-with-id", ["key.pem", "certificate.pem"]), ("stranger-with-key", ["cluster.properties"]):
+            sh("cp", *(f"{self.dir}/conf-stranger/{name}" for name in names), self.folder_of(client))
 
     def folder_of(self, user):
         """Gives a client or a node its own copy of the cluster's folder."""
@@ -251,9 +265,10 @@ class Lab:
         shutil.copytree(self.app, app)
         with zipfile.ZipFile(glob.glob(f"{app}/cli/target/lib/idem-engine-*.jar")[0], "a") as jar:
             jar.writestr("idem/engine/other", "other")
+        self.aliases[build_of(f"{app}/idem")] = build_of(self.idem)
         return f"{app}/idem"
 
-    def start(self, node, found=False, warm_up=0, idem=None):
+    def start(self, node, found=False, warm_up=0):
         self.note("start", node=node)
         self.set_machine(node)
         limit = ["prlimit", f"--nofile={self.open_files}"] if self.open_files else []
@@ -261,7 +276,7 @@ class Lab:
         jvm = f"{self.node_jvm} {UNLIKE_JVMS[node % len(UNLIKE_JVMS)]}" if self.unlike else self.node_jvm
         folder = self.folder_of(f"node{node}") if self.own_folders else self.conf
         self.nodes[node] = subprocess.Popen(
-            [*self.inside(node), *self.with_memory(node), *limit, idem or self.idem, "node", "--cluster", folder,
+            [*self.inside(node), *self.with_memory(node), *limit, self.builds.get(node, self.idem), "node", "--cluster", folder,
              "--address", self.address(node), "--data", self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up),
              *machine, *self.node_options(node), *["--found"] * found],
             stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
@@ -340,7 +355,8 @@ class Lab:
         folder, output = self.folder_of(client), into or self.fresh("out")
         words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
         t0, jvm = self.now(), f"-Xmx{self.reference_heap} {QUIET}" if op in ("reference", "verify") else self.client_jvm
-        process = subprocess.Popen([*self.inside(at), self.idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+        idem = self.builds.get(client, self.idem)
+        process = subprocess.Popen([*self.inside(at), idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                                    text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": folder},
                                    start_new_session=True)  # Linux shares CPU out by session, and each node has one.
         if self.favours_clients:  # Beside dozens of busy nodes, an equal share is too little to start a JVM in time.
@@ -367,9 +383,12 @@ class Lab:
             for bulky in "classes", "busiest", "deepest", "critical_path":
                 run.pop(bulky, None)
         if op == "trace":
-            answer = {"traced": [result["name"] for result in answer.get("traced", [])]}
+            path = answer.get("critical_path")
+            answer = {"traced": [result["name"] for result in answer.get("traced", [])],
+                      "unexplained_seconds": path and path["to_seconds"] - path["from_seconds"] - sum(path["seconds_by_kind"].values())}
         if out:
-            fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest"),
+            fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest", self.aliases),
+                          manifest_build=manifest_build(output + ".manifest"),
                           inputs=manifest_inputs(output + ".manifest"), checks=manifest_checks(output + ".manifest"))
         event = self.note(op, t0=t0, client=client, at=at, args=[str(a).replace(self.dir + "/", "") for a in args], rc=rc,
                           json=answer, err=shorten(err.replace(self.dir + "/", "")), **fields)

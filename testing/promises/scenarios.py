@@ -1,8 +1,10 @@
 """The scenarios that need more than the faults of processes and links, and the list of them all."""
-import contextlib, glob, os, random, resource, shutil, signal, socket, subprocess, time, urllib.error, urllib.request
+import contextlib, glob, os, random, resource, shutil, signal, socket, ssl, subprocess, time, urllib.error, urllib.request
 import lab as labs
+from access import Access
 from archiving import Archiving
 from clients import ENDLESS, UNDETERMINED
+from dealing import Dealing
 from deleting import Deleting
 from faults import Faults, both_ways
 from keeping import Keeping
@@ -11,11 +13,12 @@ from queueing import Queueing
 from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
 from spilling import Spilling
+from upgrading import Upgrading
 
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Archiving, Deleting, Keeping, Queueing, Recomputing, Renting, Spilling):
+class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing, Recomputing, Renting, Spilling, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -83,6 +86,32 @@ class Scenarios(Faults, Archiving, Deleting, Keeping, Queueing, Recomputing, Ren
         [self.lab.signal(node, signal.SIGSTOP) for node in away]
         time.sleep(70)
         [self.lab.signal(node, signal.SIGCONT) for node in away]
+
+    def brief_silences(self, minutes):
+        """Two nodes die in turn, so that runs expect more losses. Then a third is silent for about as long as a verdict takes."""
+        self.at_random(minutes, ["silence_after_losses"], 1, 3)
+
+    def silence_after_losses(self, rng):
+        self.healed()
+        owners, leader = self.having(lambda n: n.get("shards")), self.leader()
+        lost = rng.sample([node for node in self.members if node not in self.voters()], 2)
+        for node in lost:
+            self.say("kill", [node])
+            self.lab.kill(node)
+            time.sleep(1.5)
+        for _ in range(3):
+            silent = rng.choice([node for node in owners if node not in (*lost, leader)] or [leader])
+            with self.away(rng, [silent], rng.choice(["paused", "cut"])):
+                time.sleep(rng.uniform(0.3, 1.2))
+            time.sleep(0.3)
+        self.restart(rng, lost)
+        self.await_listening(lost)
+
+    def swelling_tasks(self, minutes):
+        """No machine fails. Tasks that have been small grow so large that they fit a node only one at a time. Use several cores."""
+        self.say("swelling_tasks")
+        for _ in range(3):
+            self.clients.submit("Swelling", out=True, must="D78", why="its tasks fitted one at a time")
 
     # Seats.
 
@@ -565,7 +594,10 @@ class Scenarios(Faults, Archiving, Deleting, Keeping, Queueing, Recomputing, Ren
         rng = random.Random(self.seed)
         self.lab.init_stranger(self.founders)
         self.say("stranger")
-        self.lab.ask("status", client="stranger", limit=70, dies=True)
+        for client in "stranger", "stranger-with-id", "stranger-with-key":
+            self.lab.ask("status", client=client, limit=70, dies=True)
+        for node in self.members:
+            self.lab.note("uncertified", node=node, admitted=self.admits_without_certificate(node))
         self.say("noise", self.members)
         for _ in range(600):
             with contextlib.suppress(OSError), self.connect(rng.choice(self.members)) as peer:
@@ -582,20 +614,19 @@ class Scenarios(Faults, Archiving, Deleting, Keeping, Queueing, Recomputing, Ren
         crowd.join()
 
     def refusals(self, minutes):
-        """A node of another build asks to join, and unsound programs are submitted. A cancelled run is verified."""
-        self.say("other_build", [node := self.next_node], address=self.lab.address(node))
-        with self.lab.lock:
-            self.lab.start(node, idem=self.lab.other_build())
-            outsider = self.lab.nodes.pop(node)
+        """A node of another build joins, and must get no shard. Unsound programs are submitted, and a cancelled run is verified."""
+        self.say("other_build", [node := self.next_node])
+        self.lab.builds[node], t0 = self.lab.other_build(), self.lab.now()
+        self.add(None)
         self.clients.submit_expression("Math.abs(-1)", "Sound")
         for expression in UNDETERMINED:
             self.clients.submit_expression(expression, "Racing")
         self.lab.ask("submit", "racy", "--detach", job="Racing", calm=True)
-        outsider.kill()
 
         run = self.clients.submit(ENDLESS, "--detach")["json"]["run"]
         time.sleep(10)
         self.lab.ask("cancel", run, must="D29", why="an object looped")
+        self.lab.note("other_build", t0=t0, addresses=[self.lab.address(node)], build=labs.build_of(self.lab.builds[node]))
         self.lab.ask("results", run, out=True, verify=[*self.clients.program(ENDLESS), "--set=doom=3"])
 
         simulate = self.lab.idem, "simulate", "tangle", f"--set=seed={self.seed}", "--nodes=5", f"--seed={self.seed}"
@@ -603,6 +634,17 @@ class Scenarios(Faults, Archiving, Deleting, Keeping, Queueing, Recomputing, Ren
 
     def connect(self, node):
         return socket.create_connection((self.lab.host(node), 7700), 1)
+
+    def admits_without_certificate(self, node):
+        """Goes on with the handshake whomever it meets. A node that answers, or waits for a greeting, has let it in."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        with self.connect(node) as plain:
+            plain.settimeout(8)
+            try:
+                return bool(context.wrap_socket(plain).recv(1))
+            except OSError as refusal:
+                return isinstance(refusal, TimeoutError)
 
     def await_listening(self, nodes):
         """A client that every node refuses gives up at once."""
@@ -672,4 +714,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "confirmed_runs": (6, None, dict(node_options=odd_nodes_are_twins, init_options=["--confirm"])),
              "spoilt_spills": (5, None, dict(own_disks=True, jvm_options="-Didem.spill=true")), "recovered_queue": (5, None, {}),
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
+             **{name: (7, None, {}) for name in ("dealt_outages", "dealt_at_gatherings", "dealt_to_disks", "dealt_at_moves", "lost_group")},
+             "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

@@ -3,6 +3,7 @@ import os, re
 
 WRONG, STOPPED, LOST = "P1|P3|D14", "U1|D5", "P2|U3|D16"
 SOUND_RUNS = "^(?!.*Serving-(memory|stack))"
+RICH_JOBS = "Counting|Passing|Circling|Fisheries|Orchards|catloss|tangle"
 jobs = lambda pattern: lambda e: e["op"] == "submit" and "receipt" in e["json"] and re.search(pattern, e["job"])
 faults = lambda pattern: lambda e: e["op"] == "fault" and re.fullmatch(pattern, e["kind"])
 scenarios = lambda pattern: lambda e: e["op"] == "options" and re.fullmatch(pattern, e["scenario"])
@@ -21,11 +22,11 @@ DERIVED = {
     "D8": (faults("kill_all|power_cut"), STOPPED, ""),
     "D10": (faults("remove|drain"), "D10", ""),
     "D12": (lambda e: e["op"] == "submit" and e["rc"] == "killed" and " is run " in e["err"], "U1", "have not ended"),
-    "D15": (jobs("Counting|Passing|Circling|catloss|tangle"), WRONG, "Counting|Passing|Circling|catloss|tangle"),
-    "D17": (scenarios("recovered.*|restored.*|interrupted_recovery"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
+    "D15": (jobs(RICH_JOBS), WRONG, RICH_JOBS),
+    "D17": (scenarios("lost_group|recovered.*|restored.*|interrupted_recovery"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
     "D18": (scenarios("founder_rolled_back|two_old_disks|replaced_voters|reseated|quick_restarts"), f"{LOST}|D1|D3", ""),
-    "D19": (lambda e: faults("lost_checkpoints|lost_state")(e) and e["files"], f"{WRONG}|{STOPPED}|P5", ""),
-    "D20": (scenarios("power_cuts|power_storm|bad_disks|damaged_files"), f"{LOST}|{STOPPED}|D7|D9", ""),
+    "D19": (lambda e: faults("lost_checkpoints|lost_state")(e) and e.get("files"), f"{WRONG}|{STOPPED}|P5", ""),
+    "D20": (scenarios("power_cuts|power_storm|bad_disks|damaged_files|dealt_to_disks"), f"{LOST}|{STOPPED}|D7|D9", ""),
     "D23": (jobs("Counting|tally"), "U1", "have not ended"),
     "D24": (scenarios("neighbours"), f"{WRONG}|{STOPPED}", ""),
     "D25": (scenarios("unlike_machines"), WRONG, ""),
@@ -48,6 +49,10 @@ DERIVED = {
     "D61": (lambda e: "spot-checks" in e.get("checks", ()), "U1|P1|P2", "disagree|disputed|not deterministic"),
     "D62": (scenarios("audited_runs"), f"{WRONG}|{LOST}|{STOPPED}", ""),
     "D66": (faults("spoilt_spill"), f"{WRONG}|{STOPPED}", ""),
+    "D72": (faults("new_build"), f"{WRONG}|{LOST}|{STOPPED}", ""),
+    "D75": (faults("renewal"), f"{WRONG}|{STOPPED}", ""),
+    "D77": (scenarios("brief_silences"), f"{WRONG}|{LOST}|{STOPPED}", ""),
+    "D78": (lambda e: e["op"] == "options" and e["cores"] > 1, WRONG, "Passing|Serving|Orchards|Fisheries|Swelling|catloss|tangle"),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
     "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),

@@ -1,7 +1,6 @@
 package idem.bench;
 
 import idem.bench.faults.LoseObjects;
-import idem.bench.faults.RandomFaults;
 import idem.bench.faults.Schedule;
 import idem.bench.faults.StandardFaults;
 import idem.bench.jobs.Job;
@@ -17,18 +16,14 @@ import picocli.CommandLine.Option;
 final class FaultOptions {
     enum Kind {
         NONE,
-        STANDARD,
-        RANDOM
+        STANDARD
     }
 
-    @Option(names = "--faults", paramLabel = "KIND", description = "none, standard or random (default: none).")
+    @Option(names = "--faults", paramLabel = "KIND", description = "none or standard (default: none).")
     private Kind kind = Kind.NONE;
 
     @Option(names = "--fault-seed", paramLabel = "SEED", description = "Draw the faults from this, not from --seed.")
     private @Nullable Long faultSeed;
-
-    @Option(names = "--rounds", paramLabel = "N", description = "Stop random faults after this many rounds.")
-    private int rounds = Integer.MAX_VALUE;
 
     @ArgGroup(exclusive = false)
     private @Nullable Loss loss;
@@ -68,7 +63,6 @@ final class FaultOptions {
         return switch (kind) {
             case NONE -> loss == null ? Schedule.NONE : loss.schedule();
             case STANDARD -> new StandardFaults(job, drawn);
-            case RANDOM -> new RandomFaults(job, drawn, rounds);
         };
     }
 

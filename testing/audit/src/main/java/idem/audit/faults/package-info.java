@@ -1,2 +1,0 @@
-/** Faults and intrusions, inflicted on node processes on this machine. */
-package idem.audit.faults;
