@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import idem.engine.blocks.BlockPool;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -103,6 +104,11 @@ final class Heap {
         return comingPauseMs;
     }
 
+    /** See {@link FullGcPolicy#observePassing}. */
+    void observePassing(long bytes) {
+        fullGcPolicy.observePassing(bytes);
+    }
+
     boolean expectsFullCollection() {
         return fullIsNear;
     }
@@ -144,6 +150,9 @@ final class Heap {
     void tidy() {
         boolean judgesKnow = comingPauseMs == 0 || nanoClock.getAsLong() - noticeGivenNs > NOTICE_NS;
         if (judgesKnow && tidyingDue) {
+            if (weighingWanted) {
+                BlockPool.dropShared();
+            }
             fullGcPolicy.done(liveBytes(), forecast.lastMs());
             weighingWanted = false;
             weighedNs = nanoClock.getAsLong();
