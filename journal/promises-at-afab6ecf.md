@@ -43,7 +43,7 @@ At `afab6ecf` all 22 planted mistakes were noticed. There `bench/run flood --see
 
 | Row | Verdict |
 | --- | --- |
-| D12, D60 | If the client dies between a run and its twin, the cluster wires the twin (`LostTwinTest`). The checker has not tried that. A run that [a node can't wire](upgrading.md#limits) waits for a client. |
+| D12, D60 | **Broken** if the client dies between a run and its twin, by [`run-waits-for-a-twin-that-never-comes`](bugs/run-waits-for-a-twin-that-never-comes.md). So is U1, if the cluster is then away for a minute. |
 | U1, U2, D5 | Broken by [a data folder that vanished](bugs/vanished-folder-comes-back-in-format-0.md), and held once that was fixed. |
 | U4, D7, D43 | **Still broken,** by [`old-disk-loses-its-lease` and `finished-run-is-not-computed-again`](../docs/known-issues.md), though no audit met those this time. |
 | D61 | Held. Those three runs counted 178 samples that a replay agreed with, and the audits don't count theirs. |

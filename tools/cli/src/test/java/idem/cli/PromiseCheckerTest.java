@@ -16,7 +16,9 @@ class PromiseCheckerTest {
     void aSoundRecordPassesAndEveryMistakeThatIsPlantedInItIsNoticed() throws Exception {
         Shell ran = Shell.run(
                 folder,
-                Map.of("CHECKER", Path.of("../../testing/promises").toAbsolutePath().toString()),
+                Map.of(
+                        "CHECKER",
+                        Path.of("../../testing/promises").toAbsolutePath().toString()),
                 "gunzip <\"$CHECKER/sound-record.jsonl.gz\" >record && \"$CHECKER/audit\" --check record --plant");
 
         assertThat(ran.exitCode()).as(ran.output()).isZero();
