@@ -25,7 +25,19 @@ Two voters had been replaced, and their successors need a copy of most results. 
 **The long fetch.** When a cut takes a shard's node and its three holders, as one in twenty does at this size, the run must wait it out. With the earlier fix to `store/Get`, the simulated run goes on 1.1 to 1.4 s after such a cut.
 A fourth copy would make that one in 200, for a third more bytes in every checkpoint. We left it at three.
 
+**Question.** On 200 machines, a cut that fell into a run's cold start still took 2.2 s. Is that the judges, the challenge's window, or the new leader's core?
+
 **Tried and dropped.** After a recovery, results wait up to 0.5 s for each host's next report. Reporting at once showed no gain on 400 simulated nodes (0.5 s against 0.4), and would not shorten a run, since objects go on meanwhile.
+
+### Relief, sparing and lending
+None of the three had [a measured gain](the-slowest-machine.md). A third of `night` ran on 200 machines at `a90a2448`, without faults, in the order without, with, with, without.
+
+| | seconds | of the path, waiting for tasks |
+| --- | --- | --- |
+| with all three | 24.9, 25.7 | 0.9, 1.3 |
+| with none | 29.2, 25.0 | 10.9, 3.0 |
+
+They gain nothing in a run whose machines are all sound. In the slow run, one machine's tasks were 9.1 s of the path, which is what they are for. The job is judged by its worst run, so they stay. These four runs can't say which of the three earns that.
 
 ## `million`
 **Hubs took no interims.** The group was killed four times, and each time published again from 7 to 15 periods back. The busiest book was replayed for 1.5 to 2.3 s, though its successor had its checkpoint. We found two wrong decisions by reading.
@@ -37,6 +49,10 @@ Two searches of one blob could then take it for gone, if one had just learnt of 
 
 **Checkpoints fell into replays.** A call came 2.5 s after a loss, or at once after a second one. Restored shards then took theirs before their senders' logs had come, so those logs were stored too, three times, over the links that the replay needed.
 On 32 machines, half of `million` made three such calls, suspected four healthy nodes, and committed nothing for over 35 s. While a node's inflow since the last commit is over 128 MiB, a call now waits until the replays agree, for 10 s at most, unless memory is short.
+
+**On 64 machines,** the first 82 s of two runs had the new fetches and interims, and also wider windows on links and a heap that was touched beforehand. Fetches were 0.9 s of one's path of 73 s, where they had been 14 of 254.
+One killed group replayed one period, and the other ten, for 2.2 s. By our estimate ten periods are only 0.3 s of its CPU, but 420 MB, so a replay is now taken to last as long as its bytes need, if that is longer. That has not been timed.
+**The busiest book still replayed for 1.2 and 2.1 s.** Our guess is that its queues are seldom under the 16 MiB of an interim.
 
 | not built | why |
 | --- | --- |

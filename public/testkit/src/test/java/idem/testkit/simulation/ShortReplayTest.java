@@ -67,6 +67,16 @@ class ShortReplayTest {
     }
 
     @Test
+    void aShardThatIsSentMuchTakesInterimsHoweverLittleItComputes() {
+        script = new Script(
+                Workload.sized(Downpour.class),
+                new Conditions(5, 2, SLOW_LINKS.settings(), MS / 100, MS / 10, MS, 400 * MS, SECOND, 0, 0));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("interims")).isPositive();
+    }
+
+    @Test
     void anInterimThatIsLostWithItsSuccessorCostsOnlyTheReplayFromTheCommit() {
         awaitCommits(2);
         long committed = script.state().committedEpoch();
@@ -113,6 +123,37 @@ class ShortReplayTest {
                     results.publish("sum-" + result, Long.toString(value));
                 }
             }
+        }
+    }
+
+    /** One object sends another 400 MB, of which that reads next to nothing. */
+    public static final class Downpour implements Program {
+        public interface Drain {
+            void take(long[] block);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Drain drain = wiring.create("drain", Drain.class, new Sink());
+            wiring.create("source", Grinder.Task.class, new Source(drain)).run();
+        }
+
+        private record Source(Drain drain) implements Grinder.Task {
+            @Override
+            public void run() {
+                long[] block = new long[25_000];
+                for (int i = 0; i < block.length; i++) {
+                    block[i] = (long) i * i * 0x9E3779B97F4A7C15L;
+                }
+                for (int sent = 0; sent < 2_000; sent++) {
+                    drain.take(block);
+                }
+            }
+        }
+
+        private record Sink() implements Drain {
+            @Override
+            public void take(long[] block) {}
         }
     }
 

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 final class Checkpointer {
     private static final int LEAST_TAKEN_PER_SENT = 3;
 
+    /** A new owner that has no interim is sent all the inflow again, over one link. */
+    private static final long RESENDING_NS_PER_BYTE = 5;
+
     final Checkpoints checkpoints;
     final PreCopier interims;
     final Inflow inflow = new Inflow();
@@ -184,7 +187,7 @@ final class Checkpointer {
     }
 
     private long replayNs() {
-        return parts.meter.exposureNs(remotePackets());
+        return Math.max(parts.meter.exposureNs(remotePackets()), RESENDING_NS_PER_BYTE * inflow.remoteBytes());
     }
 
     private long remotePackets() {
