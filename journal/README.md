@@ -129,6 +129,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [slow-is-not-dead](slow-is-not-dead.md): why healthy nodes lost their shards on 600 VMs, and what the leader was spared.
 - [tracing-the-critical-path](tracing-the-critical-path.md): how each result comes to know what it waited for, and what that costs.
 - [judged-by-neighbours](judged-by-neighbours.md): one verdict within about a second, with no heartbeats to the leader.
+- [before-and-after-a-run](before-and-after-a-run.md): a time for each stage from the launch to the first result, and from the last result to the exit.
 - [a-quick-start](a-quick-start.md): the client's steps side by side, and nodes that warm themselves up.
 - [plan-for-speed](plan-for-speed.md): the steps towards the next three designs, who owns which files, and what would make us stop.
 - [queues-in-blocks](queues-in-blocks.md): a data path of reused pages and tables of numbers, with a budget for each stage.
@@ -138,6 +139,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
 - [network-jit-and-heap](network-jit-and-heap.md): what TLS, fewer writes, the JIT's thresholds and the young generation's size gain or cost.
+- [the-whole-process](the-whole-process.md): every thread of `flood` and `million-short`, what their clocks wait for, and the remedies for pauses and cold code.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
@@ -158,6 +160,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
 - [vectors-without-a-width](vectors-without-a-width.md): why programs write one lane in plain Java, and never see the Vector API.
 - [finding-loops](finding-loops.md): how the first plain sums got into vectors with the same bits.
+- [a-node-of-many-cores](a-node-of-many-cores.md): why one node kept only half of its 32 cores busy.
 - [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
@@ -178,6 +181,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 - [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.
+- [figures-that-left-the-manual](figures-that-left-the-manual.md): the peers' first timings, and early runs on rented machines.
+- [a-first-reading](a-first-reading.md): what tripped a reader who followed a request and a recovery from the overview alone.
 - [renames](renames.md): the classes that took the field's words, with their old names.
 
 ## Bugs

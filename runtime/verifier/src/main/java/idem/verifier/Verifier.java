@@ -45,7 +45,11 @@ public final class Verifier {
 
     private Verifier(ProgramSource source, Input input, Confinement confinement) {
         this.source = source;
-        this.input = new RecordedInput(input);
+        this.input = new RecordedInput(input, files -> {
+            if (codeRefusals.isEmpty()) {
+                source.keptFileListener().accept(files);
+            }
+        });
         this.confinement = confinement;
     }
 
@@ -155,7 +159,8 @@ public final class Verifier {
                 traced,
                 new WiringRun.Listener(
                         confinement::noteProgress,
-                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()));
+                        traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()),
+                confinement::newHelper);
 
         confinement.enter("checking the graph");
         Interfaces interfaces = new Interfaces();
@@ -178,9 +183,7 @@ public final class Verifier {
                     node.state(),
                     node.statics(),
                     senders.of(objects.size()),
-                    node.publishers().stream()
-                            .flatMap(publisher -> publisher.patterns().stream())
-                            .toList()));
+                    patternsOf(node)));
         }
         confinement.enter("making the code suspendable");
         return new CheckedProgram(
@@ -194,6 +197,14 @@ public final class Verifier {
                 code.warnings(),
                 source.originals(),
                 input);
+    }
+
+    private static List<String> patternsOf(Node node) {
+        return node.publishers().isEmpty()
+                ? List.of()
+                : node.publishers().stream()
+                        .flatMap(publisher -> publisher.patterns().stream())
+                        .toList();
     }
 
     private static SortedMap<String, byte[]> makeSuspendable(CheckedCode code) {
