@@ -54,6 +54,10 @@ On 32 machines, half of `million` made three such calls, suspected four healthy 
 One killed group replayed one period, and the other ten, for 2.2 s. By our estimate ten periods are only 0.3 s of its CPU, but 420 MB, so a replay is now taken to last as long as its bytes need, if that is longer. That has not been timed.
 **The busiest book still replayed for 1.2 and 2.1 s.** Our guess is that its queues are seldom under the 16 MiB of an interim.
 
+**The whole of it** then took 225 s, with a rest of 6 s between rounds. Replays were still 37 s of the path, with those of moves, but failovers 11 and fetches 7.5.
+The leaders' logs show the rounds locked to the faults at the worst phase: most calls came 5 to 9.5 s after a loss, a round took 4 to 7 s, and so the next loss met it. The survivors then stored that replay too, the lost shards stayed at checkpoints from before, and the rest began anew.
+We first read this as hardly any commits, since partial ones were not logged. A round is now due as soon as a large replay has ended. That is one round for each loss, as before, and by those times it commits 7 to 11 s after the loss. **This is reasoning, and was not timed.**
+
 | not built | why |
 | --- | --- |
 | Pacing a replay by credit | [It can deadlock a merge](spilling-the-logs.md#what-else-the-heaps-limit-had-bounded), and these replays were too slow, not too fast. |
@@ -74,3 +78,7 @@ A silent machine stops the run for a second, and [shorter timeouts would evict h
 | that, and lost shards go to new nodes as readily as to warm ones | 2.41 | 1.0 s |
 
 New owners now come 0.3 to 0.5 s after the loss, not 0.8 to 1.0. The rest is replays, and shards that crowd onto 16 to 20 of the 24 nodes. The last two rows were meant for that, and gained too little to keep.
+With its usual 900 periods, the test gives 1.55, where an earlier build gave 2.39.
+
+On processes, `bench/rented evening --warm-up 12 --faults workers` took 98.6 s at `6ca1a532` and 90.7 s at `d3b6b74e`, with the right bytes. That is one run each, on 24 quiet cores without AVX-512, and we had no time for a calm one.
+Both waited for tasks for over two fifths of the path, and results paused for up to 20 s. So cold JVMs and lost tasks still set that row's time, and it has not been shown to meet 1.5.

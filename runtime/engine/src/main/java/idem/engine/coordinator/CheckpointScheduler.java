@@ -66,6 +66,8 @@ final class CheckpointScheduler {
     private long latestNs;
     private boolean putOff;
     private long replayedByNs;
+    private boolean lostSinceCall;
+    private boolean followsLargeReplay;
 
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
@@ -86,6 +88,8 @@ final class CheckpointScheduler {
     }
 
     void called(long nowNs) {
+        lostSinceCall = false;
+        followsLargeReplay = false;
         calledNs = nowNs;
     }
 
@@ -138,6 +142,7 @@ final class CheckpointScheduler {
      */
     void lost(long nowNs) {
         budget.lost(nowNs);
+        lostSinceCall = true;
         replayedByNs = nowNs + LARGE_REPLAY_NS;
         if (!putOff) {
             putOff = true;
@@ -146,14 +151,25 @@ final class CheckpointScheduler {
     }
 
     /**
-     * Says whether even checkpoints that are due should wait for a replay of about this size. They could not commit before
+     * Hears that a replay of about this size is under way. A large one is followed by checkpoints at once, whatever the rest.
+     * They take seconds, and the sooner they commit, the less a further loss will have to replay.
+     */
+    void replaying(long bytes) {
+        followsLargeReplay |= lostSinceCall && bytes > LARGE_REPLAY_BYTES;
+    }
+
+    /**
+     * Says whether even checkpoints that are due should wait for the replay. They could not commit before
      * it had arrived, and would have to store whatever came after its receivers' snapshots.
      */
-    boolean yieldsToReplay(long bytes, long nowNs) {
-        return bytes > LARGE_REPLAY_BYTES && nowNs - replayedByNs < 0;
+    boolean yieldsToReplay(long nowNs) {
+        return followsLargeReplay && nowNs - replayedByNs < 0;
     }
 
     boolean isDue(long nowNs) {
+        if (followsLargeReplay) {
+            return true;
+        }
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
                 && nowNs - committedCallNs >= budget.leastIntervalNs(nowNs)

@@ -193,6 +193,9 @@ public final class Coordinator {
         if (spotChecks != null && !course.ended()) {
             spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
+        if (results.awaitsReplays()) {
+            scheduler.replaying(pool.meanInflowBytes());
+        }
         decide(known);
         mover.chooseBorrowers(known);
     }
@@ -340,7 +343,7 @@ public final class Coordinator {
     /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
+        boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(nowNs);
         boolean due =
                 seemsOver || now.epoch().isUrgent() || (!yields && (churn.wantsCheckpoint() || scheduler.isDue(nowNs)));
         // A move would begin the search for the end again.
@@ -371,6 +374,7 @@ public final class Coordinator {
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
         }
+        LOG.log(Level.DEBUG, () -> "epoch " + now.epoch().number() + " commits without the shards that were lost");
         scheduleAfter(now.epoch());
         proposeCommit(now, RunCommand.Verdict.MOVING);
     }
