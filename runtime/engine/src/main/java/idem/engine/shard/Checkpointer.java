@@ -103,7 +103,7 @@ final class Checkpointer {
     }
 
     void reviewMoveStall() {
-        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes());
+        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes()) + RESENDING_NS_PER_BYTE * inflow.bytes();
     }
 
     /** Estimates for how long a move would stop the shard. Any thread may call it. */

@@ -14,8 +14,17 @@ final class QueueCycle {
     /** This part of the last peak counts as nothing. */
     private static final int SHALLOW_DIVISOR = 5;
 
+    /** Or this part, where objects hold a round, since the next begins to arrive while they finish it. */
+    private static final int OVERLAPPING_DIVISOR = 3;
+
+    /** An object that waits for a future mostly holds the requests that it can't finish without it. This is a guess at their size. */
+    private static final long HELD_BYTES_PER_OBJECT = 2 << 10;
+
     private static final int MOST_CYCLES = 2;
     private static final long MOST_WAIT_NS = 10_000_000_000L;
+
+    /** Rounds that overlap may have no trough at all. */
+    private static final long MOST_OVERLAPPING_WAIT_NS = 1_500_000_000;
 
     /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
     private static final int STILL_DIVISOR = 2;
@@ -25,11 +34,18 @@ final class QueueCycle {
     private final long largeBytes;
     private final long leastBytes;
     private long queuedBytes;
+
+    /** The part of those that objects are taken to hold. */
+    private long heldBytes;
+
     private long changedNs;
     private boolean falling;
 
     /** Whether the shard was restored, and may still be catching up. */
     private boolean replaying;
+
+    /** Whether its objects have ever held much. */
+    private boolean overlaps;
 
     private long peakBytes;
 
@@ -54,13 +70,17 @@ final class QueueCycle {
         troughNs = nowNs;
     }
 
-    void observe(long bytes, long nowNs) {
+    void observe(long bytesInQueues, int awaitingObjects, long nowNs) {
+        heldBytes = HELD_BYTES_PER_OBJECT * awaitingObjects;
+        overlaps |= heldBytes > leastBytes;
+        int shallowDivisor = overlaps ? OVERLAPPING_DIVISOR : SHALLOW_DIVISOR;
+        long bytes = bytesInQueues + heldBytes;
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
         falling = bytes < queuedBytes;
         queuedBytes = bytes;
         peakBytes = Math.max(peakBytes, bytes);
-        if (peakBytes > 2 * lowBytes && bytes <= peakBytes / SHALLOW_DIVISOR) {
-            lowBytes = Math.max(leastBytes, peakBytes / SHALLOW_DIVISOR);
+        if (peakBytes > 2 * lowBytes && bytes <= peakBytes / shallowDivisor) {
+            lowBytes = Math.max(leastBytes, peakBytes / shallowDivisor);
             cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
             troughNs = nowNs;
             peakBytes = bytes;
@@ -73,8 +93,11 @@ final class QueueCycle {
         if (replaying && queuedBytes > largeBytes) {
             return nowNs - changedNs < MOST_STILL_NS && nowNs - calledNs < MOST_WAIT_NS;
         }
+        // What objects hold stands still until their future comes, which is for most of a cycle.
+        long mostStillNs = heldBytes > lowBytes ? MOST_STILL_NS : Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS);
         return queuedBytes > (falling ? leastBytes : lowBytes)
-                && nowNs - changedNs < Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS)
-                && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, MOST_WAIT_NS);
+                && nowNs - changedNs < mostStillNs
+                && nowNs - calledNs
+                        < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
     }
 }

@@ -39,6 +39,9 @@ public final class NodeJvm {
 
     private static final int LOCAL_TOUCHED_MIB = 320;
 
+    /** Touching more would delay a restart by many seconds. */
+    private static final int MOST_TOUCHED_MIB = 16 << 10;
+
     private static final List<String> ALWAYS = List.of(
             // Making a method suspendable can take it over the size at which the JIT gives up.
             "-XX:-DontCompileHugeMethods",
@@ -214,23 +217,28 @@ public final class NodeJvm {
      * all of a long one goes on touching the memory that the heap grows by.
      */
     private static List<String> oneCoreHeap(int heapMiB, boolean ownMachine) {
-        int touchedMiB = ownMachine ? Math.min(heapMiB / 3 * 2, OWN_TOUCHED_MIB) : LOCAL_TOUCHED_MIB;
+        int touchedMiB = ownMachine ? touchedMiB(heapMiB, 1) : LOCAL_TOUCHED_MIB;
         return List.of("-Xms" + touchedMiB + "m", "-Xmn40m", "-XX:MinHeapFreeRatio=10");
     }
 
     /**
      * A node that shares its machine touches no memory beforehand, and a light program would spend more on touching a large young
-     * generation than on collecting a small one. So that grows only while collections take over a hundredth of the time.
+     * generation than on collecting a small one. So that grows only while collections take over a twentieth of the time.
      */
     private static List<String> sharedHeap(int heapMiB, int cores, boolean ownMachine) {
         int leastYoungMiB = Math.min(heapMiB / 5, Math.max(LEAST_YOUNG_MIB, YOUNG_MIB_PER_CORE * cores));
         int mostYoungMiB = Math.clamp(heapMiB / HEAP_PER_YOUNG, leastYoungMiB, MOST_YOUNG_MIB_PER_CORE * cores);
         boolean grows = !ownMachine && leastYoungMiB < mostYoungMiB;
+        int firstMiB = Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores);
         return List.of(
-                "-Xms" + Math.min(heapMiB / 5 * 4, FIRST_HEAP_MIB_PER_CORE * cores) + "m",
+                "-Xms" + (ownMachine ? Math.max(firstMiB, touchedMiB(heapMiB, cores)) : firstMiB) + "m",
                 "-XX:NewSize=" + (grows ? leastYoungMiB : mostYoungMiB) + "m",
                 "-XX:MaxNewSize=" + mostYoungMiB + "m",
-                grows ? "-XX:GCTimeRatio=99" : "-XX:-UseAdaptiveSizePolicy");
+                grows ? "-XX:GCTimeRatio=19" : "-XX:-UseAdaptiveSizePolicy");
+    }
+
+    private static int touchedMiB(int heapMiB, int cores) {
+        return Math.min(heapMiB / 3 * 2, Math.min(OWN_TOUCHED_MIB * cores, MOST_TOUCHED_MIB));
     }
 
     /** Asking for them where there are none is a warning on Linux, and an error elsewhere. */
