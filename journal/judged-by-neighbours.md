@@ -89,12 +89,11 @@ and 17 at worst. With a quarter of the links broken, one such node stayed out, s
 A verdict waited at most 250 ms for other accused nodes. But the six victims of one simulated cut were first accused over 275 ms, and the last got a verdict of its own, and so a second recovery.
 A judge probes after 200 or 300 ms of quiet, and ticks every 100, so the wait is now up to 400 ms. It still ends as soon as no other accused node is pending.
 
-## Probes that share a write
-`StandardFaultsTest` allows the median node 10 packets a second for health. Changes that had nothing to do with health took it to 10.6, and four seeds showed that the limit had no slack.
-A node that only receives is quiet, so it is mostly its senders that probe it. Their probes now linger for up to 34 ms.
+## Two limits without slack
+`StandardFaultsTest` allows the median node 10 packets a second for health. Changes that had nothing to do with health took it to 10.6, and seeds 1 to 4 gave 10.7, 9.4, 8.6 and 10.0.
+Letting probes linger for 34 ms, to share a write, gave 9.1, 8.5, 7.6 and 9.8 (`ddd162fd`).
 
-| packets a second, for seeds 1 to 4 | |
-| --- | --- |
-| probes leave at once | 10.7, 9.4, 8.6, 10.0 |
-| **they linger for 34 ms** | 9.1, 8.5, 7.6, 9.8 |
-| for 67 ms | 9.4, 8.9, 8.3, 11.1 |
+That changed `HealthTest`'s draws, and showed an older flaw. Its verdict on a tenth took 1.55 s against a limit of 1.5, where 39 other seeds took 0.95 to 1.15. Four of a roll call's eight were victims. The other four had answered at once,
+but such a tie counts the time that it takes to accuse the victims as the usual delay, and the accused get eight times that. By arithmetic, one roll call in 200 is so misled by a cut of a tenth.
+
+Giving a tie to those who answered passed the tests of whole nodes that we ran, overloads included. But `BaselineProbesTest` holds the present rule, as a guard against overload. So neither change is kept, and both weaknesses remain.

@@ -5,7 +5,6 @@ import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
-import idem.cluster.transport.Linger;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
@@ -35,10 +34,6 @@ final class FailureDetector {
 
     /** Nodes that fail at once are accused this far apart: one may have just been heard, and another have been due a probe. */
     static final long SPREAD_MS = REPEAT_MS + 2 * TICK_MS;
-
-    /** A quiet node is often one that its judge sends to, so a probe can share a write. Its echo still comes within the tick. */
-    private static final Linger PROBE_LINGER =
-            Linger.upTo(Duration.ofMillis(TICK_MS / 2).toNanos());
 
     static final long LEAST_TIMEOUT_MS = 600;
 
@@ -131,7 +126,7 @@ final class FailureDetector {
         Watch watch = watches.get(peer);
         if (watch != null && watch.quietMs <= REPEAT_MS && !watch.refused) {
             watch.excusedUntilMs = nowMs + RECONNECTING_MS;
-            probe(peer, Linger.NONE);
+            probe(peer);
         }
     }
 
@@ -256,7 +251,7 @@ final class FailureDetector {
         watch.quietMs += TICK_MS;
         if (watch.probesFirst ? watch.quietMs > REPEAT_MS : isRepeatDue(watch.quietMs)) {
             watch.probesFirst = false;
-            probe(watch.node.address(), PROBE_LINGER);
+            probe(watch.node.address());
         }
         boolean due = !watch.accused && isOverdueIn(0, watch);
         watch.accused |= due;
@@ -357,7 +352,7 @@ final class FailureDetector {
         return transport.bytesFrom(new Peer(node.address(), node.who().life()));
     }
 
-    private void probe(Address peer, Linger linger) {
-        transport.send(peer, Service.HEALTH, Label.NONE, new HealthMessage.Probe().encode(), linger);
+    private void probe(Address peer) {
+        transport.send(peer, Service.HEALTH, Label.NONE, new HealthMessage.Probe().encode());
     }
 }
