@@ -306,7 +306,7 @@ def check(events):
         need(e["whole"], "D5", f"a restarted node had not rejoined after 100 s, while {e['why']}")
     for e in of("calm_ends"):
         need(e["answers"], "U1", f"the cluster gave no answer in {e['t1'] - e['t0']:.0f} s of calm")
-        need(not e["answers"] or e["whole"], "D5", f"a node is not live, or a seat is empty, after {e['t1'] - e['t0']:.0f} s of calm")
+        need(not e["answers"] or e["whole"], "D5", f"a node is not live, or a replica is empty, after {e['t1'] - e['t0']:.0f} s of calm")
         need(not e["stuck"], "U1", f"runs {e['stuck']} have not ended after {e['t1'] - e['t0']:.0f} s of calm, and save nothing")
     for e in of("copies"):
         need(not e["short"], "D9", f"{len(e['short'])} results are on fewer than {e['wanted']} machines, or on too few voters, such as {e['short'][:1]}")

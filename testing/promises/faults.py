@@ -305,18 +305,18 @@ class Faults:
         self.lab.heal(cut)
 
     def new_and_wiped(self, minutes):
-        """Just as a restarted voter is given a new, empty seat, another voter loses its disk, and the rest may restart."""
+        """Just as a restarted voter is given a new, empty replica, another voter loses its disk, and the rest may restart."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
         while self.lab.now() < deadline and self.healed():
             time.sleep(3)
             new, wiped = rng.sample(self.having(lambda n: n["role"] != "worker"), 2)
             self.keep_copy(rng, wiped)
-            seats = lambda: set(glob.glob(f"{self.lab.data(new)}/control/*/"))
+            replicas = lambda: set(glob.glob(f"{self.lab.data(new)}/control/*/"))
             self.say("kill", [new])
             self.lab.kill(new)
-            before, t0 = seats(), self.lab.now()
+            before, t0 = replicas(), self.lab.now()
             self.lab.start(new)
-            while seats() <= before and self.lab.now() < t0 + 15:
+            while replicas() <= before and self.lab.now() < t0 + 15:
                 time.sleep(0.005)
             time.sleep(rng.uniform(0, rng.choice([0.1, 0.5, 1.5])))
             down = rng.choice([[wiped], [wiped, new], list(self.members), list(self.members)])
@@ -377,7 +377,7 @@ class Faults:
         self.lab.start(2)
 
     def replaced_voters(self, minutes):
-        """All but one of five seats are replaced. After a power cut that one has an old disk, and the spares start late."""
+        """All but one of five replicas are replaced. After a power cut that one has an old disk, and the spares start late."""
         copy = self.lab.copy_disk(0)
         self.say("kill", [1, 2, 3, 4])
         self.lab.kill(1, 2)

@@ -113,10 +113,10 @@ class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing,
         for _ in range(3):
             self.clients.submit("Swelling", out=True, must="D78", why="its tasks fitted one at a time")
 
-    # Seats.
+    # Replicas.
 
-    def reseated(self, minutes):
-        """Seats change hands a few times. Then all restart, at different times, and one has its disk from before that."""
+    def reconfigured(self, minutes):
+        """Replicas change hands a few times. Then all restart, at different times, and one has its disk from before that."""
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
         while self.lab.now() < deadline and self.healed():
             old = rng.choice(self.voters())
@@ -697,7 +697,7 @@ class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing,
 
 # For each scenario: how many nodes it has, how many of those found the cluster, and what their machines are like.
 SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 1, {}), "long_cuts": (12, None, {}),
-             "neighbours": (3, None, {}), "delays": (4, None, {}), "long_outages": (7, None, {}), "reseated": (6, None, {}),
+             "neighbours": (3, None, {}), "delays": (4, None, {}), "long_outages": (7, None, {}), "reconfigured": (6, None, {}),
              "power_cuts": (3, None, dict(own_disks=True)), "bad_disks": (3, None, dict(own_disks=True)),
              "recovered": (5, None, {}), "restored": (3, None, {}), "strangers": (3, None, dict(open_files=512)),
              "founder_rolled_back": (3, 1, {}), "new_and_wiped": (3, None, {}), "one_wiped": (2, None, {}),

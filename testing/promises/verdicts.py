@@ -24,7 +24,7 @@ DERIVED = {
     "D12": (lambda e: e["op"] == "submit" and e["rc"] == "killed" and " is run " in e["err"], "U1", "have not ended"),
     "D15": (jobs(RICH_JOBS), WRONG, RICH_JOBS),
     "D17": (scenarios("lost_group|recovered.*|restored.*|interrupted_recovery"), f"{WRONG}|{LOST}|{STOPPED}|D3", ""),
-    "D18": (scenarios("founder_rolled_back|two_old_disks|replaced_voters|reseated|quick_restarts"), f"{LOST}|D1|D3", ""),
+    "D18": (scenarios("founder_rolled_back|two_old_disks|replaced_voters|reconfigured|quick_restarts"), f"{LOST}|D1|D3", ""),
     "D19": (lambda e: faults("lost_checkpoints|lost_state")(e) and e.get("files"), f"{WRONG}|{STOPPED}|P5", ""),
     "D20": (scenarios("power_cuts|power_storm|bad_disks|damaged_files|dealt_to_disks"), f"{LOST}|{STOPPED}|D7|D9", ""),
     "D23": (jobs("Counting|tally"), "U1", "have not ended"),

@@ -141,7 +141,7 @@ public final class Saboteur {
         undoings.clear();
     }
 
-    /** Waits until every node is live and every seat of the control group is serving, or the run is over. */
+    /** Waits until every node is live and every replica of the control group is serving, or the run is over. */
     void awaitSettled() throws InterruptedException {
         ClusterStatus status;
         do {

@@ -120,7 +120,7 @@ final class RealThreads {
         if (state.phase() == Phase.RUNNING) {
             violations.add(new Violation(
                     Promise.PROGRESS,
-                    "the run is stuck in epoch " + state.course().epoch()));
+                    "the run is stuck in epoch " + state.execution().epoch()));
             Thread.getAllStackTraces()
                     .forEach((thread, stack) -> Arrays.stream(stack)
                             .filter(frame -> frame.getClassName().startsWith("idem.engine"))
@@ -134,7 +134,7 @@ final class RealThreads {
                     subject, state.results(), RecordCodec.of(Outcome.class).decode(encoded)));
         }
         var coverage = new Coverage();
-        coverage.add("epochs", state.course().epoch());
+        coverage.add("epochs", state.execution().epoch());
         coverage.add("recoveries", state.recoveries());
         return new Verdict(seed, violations.stream().limit(4).toList(), coverage, 0);
     }

@@ -46,7 +46,7 @@ final class ClusterDrainCommand extends NodesCommand {
                 nodes.stream().map(node -> node + " is " + state).collect(Collectors.joining("\n")),
                 new Json().put("nodes", nodes).put("state", state).put("voters", voters));
         if (!undo && !noWait && !voters.isEmpty()) {
-            stderr().println("still voting, until a spare node takes the seat: " + voters
+            stderr().println("still voting, until a spare node takes the replica: " + voters
                     + "; keep a majority of the voters running, or use `idem cluster remove`");
         }
         return ExitCode.DONE;

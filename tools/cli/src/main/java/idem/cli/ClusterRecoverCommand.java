@@ -128,8 +128,8 @@ final class ClusterRecoverCommand extends Subcommand {
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
         note(
-                () -> ClusterConfig.enter(cluster.folder(), status.era()),
-                "add the line era=" + status.era() + " to its cluster.properties");
+                () -> ClusterConfig.enter(cluster.folder(), status.generation()),
+                "add the line era=" + status.generation() + " to its cluster.properties");
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the {@link StartCache}, by recording a node that has no seat while it runs some of the examples. */
+/** Makes the {@link StartCache}, by recording a node that has no replica while it runs some of the examples. */
 public final class Training {
     /** With fewer nodes than this, training would cost more than it saves in their first start. */
     private static final int CROWD = 48;

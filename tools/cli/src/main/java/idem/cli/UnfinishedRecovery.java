@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * The nodes that a recovery has begun to move, as the file {@code recovering} in the cluster's folder notes them until it
- * has ended. A node that has entered the new era no longer knows the others, so it could not name them to a second try.
+ * has ended. A node that has entered the new generation no longer knows the others, so it could not name them to a second try.
  */
 final class UnfinishedRecovery {
     private final Path file;

@@ -47,8 +47,8 @@ class ImporterTest {
     void aVoterThatReplaysItsWholeLogAgreesWithOneThatHasASnapshot(int format) throws IOException {
         OldCluster withSnapshot = OldCluster.unpack(format, folder.resolve("a"));
         OldCluster without = OldCluster.unpack(format, folder.resolve("b"));
-        assertThat(without.seatFiles(0, "snapshot.*")).isNotEmpty();
-        for (Path snapshot : without.seatFiles(0, "snapshot.*")) {
+        assertThat(without.replicaFiles(0, "snapshot.*")).isNotEmpty();
+        for (Path snapshot : without.replicaFiles(0, "snapshot.*")) {
             Files.delete(snapshot);
         }
 
@@ -111,7 +111,7 @@ class ImporterTest {
     void aFolderIsLeftAsItIsIfAnyOfItCannotBeRead() throws IOException {
         OldCluster old = OldCluster.unpack(3, folder);
         SealedFile.write(
-                old.seatFiles(0, "snapshot[^m]*").getFirst().resolveSibling("snapshot.9_999999"), new byte[] {7});
+                old.replicaFiles(0, "snapshot[^m]*").getFirst().resolveSibling("snapshot.9_999999"), new byte[] {7});
         Files.delete(old.data(1).resolve("index"));
         Files.createDirectory(old.data(1).resolve("index"));
         Map<Path, String> before = hashesIn(old.folder());
@@ -131,7 +131,7 @@ class ImporterTest {
     @Test
     void damageStillShowsAfterTheImport() throws IOException {
         OldCluster old = OldCluster.unpack(3, folder);
-        Path log = old.seatFiles(0, "log_inprogress.*").getFirst();
+        Path log = old.replicaFiles(0, "log_inprogress.*").getFirst();
         flip(log, writtenLength(Files.readAllBytes(log)) - 10);
         flip(old.data(0).resolve("index"), 500);
 
@@ -146,7 +146,7 @@ class ImporterTest {
     @Test
     void aTornEndOfTheLogAndOneCopyOfASmallFileCostNothing() throws IOException {
         OldCluster old = OldCluster.unpack(3, folder);
-        Path log = old.seatFiles(0, "log_inprogress.*").getFirst();
+        Path log = old.replicaFiles(0, "log_inprogress.*").getFirst();
         byte[] bytes = Files.readAllBytes(log);
         Arrays.fill(bytes, (writtenLength(bytes) - 5) / 512 * 512, bytes.length, (byte) 0);
         Files.write(log, bytes);
@@ -185,11 +185,11 @@ class ImporterTest {
     /** Applies all of the first node's log to its snapshot, as its voter would once that was committed. */
     private static Ledger ledgerOf(OldCluster cluster) throws IOException {
         Ledger ledger = Ledger.EMPTY;
-        for (Path snapshot : cluster.seatFiles(0, "snapshot.*")) {
+        for (Path snapshot : cluster.replicaFiles(0, "snapshot.*")) {
             ledger = RecordCodec.of(Ledger.class).decode(SealedFile.read(snapshot));
         }
         List<LogEntryProto> log = new ArrayList<>();
-        for (Path segment : cluster.seatFiles(0, "log_.*")) {
+        for (Path segment : cluster.replicaFiles(0, "log_.*")) {
             LogSegment.readSegmentFile(
                     segment.toFile(),
                     LogSegmentPath.matchLogSegment(segment).getStartEnd(),

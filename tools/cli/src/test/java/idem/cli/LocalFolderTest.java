@@ -201,7 +201,7 @@ class LocalFolderTest {
         succeed(cluster, "results", "--out", root.resolve("out"));
     }
 
-    /** The node that did start may have a seat by then, which a group of two can't do without. */
+    /** The node that did start may have a replica by then, which a group of two can't do without. */
     @Test
     void anAddThatFailsKeepsTheNodesThatStartedAndForgetsTheRest() throws IOException {
         up(1);

@@ -54,7 +54,7 @@ class NodeExitTest {
                 Thread.sleep(50);
             }
             Files.createDirectory(data.resolve("era.mirror"));
-            var enter = new Request.EnterEra(config.era().next());
+            var enter = new Request.EnterGeneration(config.generation().next());
             do {
                 var _ = new Calls(transport).send(address, enter, Duration.ofSeconds(10));
             } while (!node.waitFor(10, TimeUnit.SECONDS));

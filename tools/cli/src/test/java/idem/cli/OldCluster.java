@@ -54,8 +54,8 @@ record OldCluster(Path folder, Path shown) {
         Node.format(config, config.founders().get(node), data(node));
     }
 
-    /** Finds the files of a node's seat whose names match. */
-    List<Path> seatFiles(int node, String names) throws IOException {
+    /** Finds the files of a node's replica whose names match. */
+    List<Path> replicaFiles(int node, String names) throws IOException {
         return filesIn(data(node).resolve("control")).stream()
                 .filter(file -> file.getFileName().toString().matches(names))
                 .toList();

@@ -223,7 +223,7 @@ class RecoverCommandTest {
         Folders.copy(data(0), folder.resolve("original"));
         Folders.delete(data(0));
         Folders.copy(folder.resolve("backup"), data(0));
-        // In the same era, the original would halt the group before it could be turned away.
+        // In the same generation, the original would halt the group before it could be turned away.
         Folders.delete(data(0).resolve("control"));
         succeed("cluster", "recover");
         return folder.resolve("original");

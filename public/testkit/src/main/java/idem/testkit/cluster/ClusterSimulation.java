@@ -42,7 +42,7 @@ public final class ClusterSimulation {
     private static final long LOOK_EVERY_NS = 50 * Timeline.MS;
     /** How long a run may go without a request served or a task finished, once its faults are over. */
     private static final long RUN_PATIENCE_NS = 600 * Timeline.SECOND;
-    /** Longer than a node that has lost a seat twice is passed over for the next. */
+    /** Longer than a node that has lost a replica twice is passed over for the next. */
     private static final long REST_PATIENCE_NS = 200 * Timeline.SECOND;
 
     final World world;
@@ -211,7 +211,7 @@ public final class ClusterSimulation {
         return furthestByRun.values().stream().mapToLong(work -> work).sum();
     }
 
-    /** Says whether a client sees every node live as the process that now runs there, and every seat serving. */
+    /** Says whether a client sees every node live as the process that now runs there, and every replica serving. */
     boolean isSettled() {
         return client.cluster().filter(this::isSettled).isPresent();
     }
@@ -234,8 +234,9 @@ public final class ClusterSimulation {
     }
 
     private boolean areVotersCurrent() {
-        return world.history.seats().stream()
-                .map(seat -> world.serverAt(seat.address()).disk.seats.getOrDefault(seat.id(), SeatState.BLANK))
+        return world.history.replicas().stream()
+                .map(replica ->
+                        world.serverAt(replica.address()).disk.replicas.getOrDefault(replica.id(), ReplicaState.BLANK))
                 .allMatch(state -> state.log().compareTo(world.history.end()) >= 0);
     }
 
@@ -289,7 +290,7 @@ public final class ClusterSimulation {
                 < seen.runs().size()) {
             world.breach(Promise.P3).accept("one submission made two runs");
         }
-        if (world.history.seats().stream().anyMatch(seat -> world.serverAt(seat.address()).worker)) {
+        if (world.history.replicas().stream().anyMatch(replica -> world.serverAt(replica.address()).worker)) {
             world.breach(Promise.P2).accept("a worker was made a voter");
         }
         if (!(entry.change instanceof Entry.Advance advance)

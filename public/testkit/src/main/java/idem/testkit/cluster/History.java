@@ -27,8 +27,9 @@ final class History {
         this.onFork = onFork;
     }
 
-    LogEntry newEntry(@Nullable LogEntry previous, long term, @Nullable Entry change, VoterConfiguration seating) {
-        entries.add(new LogEntry(entries.size(), previous, term, change, seating));
+    LogEntry newEntry(
+            @Nullable LogEntry previous, long term, @Nullable Entry change, VoterConfiguration configuration) {
+        entries.add(new LogEntry(entries.size(), previous, term, change, configuration));
         return entries.getLast();
     }
 
@@ -79,8 +80,8 @@ final class History {
         return committed.getLast().position;
     }
 
-    List<VoterId> seats() {
-        return committed.getLast().seating.all();
+    List<VoterId> replicas() {
+        return committed.getLast().configuration.all();
     }
 
     /** Returns the last node to have committed anything, which may have fallen since. */

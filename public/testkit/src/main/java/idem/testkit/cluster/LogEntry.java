@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of the modelled Raft log, and through {@link #previous} the whole log up to it. */
 final class LogEntry {
-    /** Names it in a call between seats. */
+    /** Names it in a call between replicas. */
     final int id;
 
     final @Nullable LogEntry previous;
@@ -18,14 +18,14 @@ final class LogEntry {
     /** Null in an entry of Raft's own, which sets the configuration. */
     final @Nullable Entry change;
 
-    final VoterConfiguration seating;
+    final VoterConfiguration configuration;
     final Ledger ledger;
 
-    LogEntry(int id, @Nullable LogEntry previous, long term, @Nullable Entry change, VoterConfiguration seating) {
+    LogEntry(int id, @Nullable LogEntry previous, long term, @Nullable Entry change, VoterConfiguration configuration) {
         this.id = id;
         this.previous = previous;
         this.change = change;
-        this.seating = seating;
+        this.configuration = configuration;
         position = new LogPosition(term, previous == null ? 0 : previous.position.index() + 1);
         Ledger before = previous == null ? Ledger.EMPTY : previous.ledger;
         ledger = change == null ? before : before.apply(change);

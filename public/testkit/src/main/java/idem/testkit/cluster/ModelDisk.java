@@ -10,11 +10,11 @@ import java.util.Set;
 
 /** What one disk has synced. A write that its process did not live to finish has left nothing here. */
 final class ModelDisk {
-    record Copy(String sha256, RetentionClass shelf) {}
+    record Copy(String sha256, RetentionClass retentionClass) {}
 
     final String folder;
     final Map<Copy, byte[]> blobs = new LinkedHashMap<>();
-    final Map<String, SeatState> seats = new LinkedHashMap<>();
+    final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
     final ModelFile index = new ModelFile(new ArrayList<>());
     final ModelFile changes = new ModelFile(new ArrayList<>());
     final Set<String> remade = new HashSet<>();
@@ -40,7 +40,7 @@ final class ModelDisk {
     ModelDisk copy() {
         var copy = new ModelDisk(folder);
         copy.blobs.putAll(blobs);
-        copy.seats.putAll(seats);
+        copy.replicas.putAll(replicas);
         copy.index.records().addAll(index.records());
         copy.changes.records().addAll(changes.records());
         copy.history = history;
@@ -54,7 +54,7 @@ final class ModelDisk {
 
     long layerBytes() {
         return blobs.entrySet().stream()
-                .filter(copy -> copy.getKey().shelf() instanceof RetentionClass.Checkpoint
+                .filter(copy -> copy.getKey().retentionClass() instanceof RetentionClass.Checkpoint
                         || repairedLayers.contains(copy.getKey().sha256()))
                 .mapToLong(copy -> copy.getValue().length)
                 .sum();

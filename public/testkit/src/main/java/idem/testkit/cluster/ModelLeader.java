@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelLeader {
     private static final Duration HEARTBEAT_GAP = Duration.ofMillis(400);
 
-    private final ModelReplica replica;
+    private final ModelReplica own;
     private final Loop loop;
     private final long term;
     private final Map<VoterId, Long> confirmed = new HashMap<>();
@@ -32,17 +32,17 @@ final class ModelLeader {
     private final long firstIndex;
     private LogEntry last;
     private @Nullable LogEntry applied;
-    /** The seats that a change under way is to end with. */
+    /** The replicas that a change under way is to end with. */
     private List<VoterId> wanted = List.of();
 
-    private CompletableFuture<Void> reseated = new CompletableFuture<>();
+    private CompletableFuture<Void> reconfigured = new CompletableFuture<>();
     private boolean over;
 
-    ModelLeader(ModelReplica replica, Loop loop, long term) {
-        this.replica = replica;
+    ModelLeader(ModelReplica own, Loop loop, long term) {
+        this.own = own;
         this.loop = loop;
         this.term = term;
-        last = replica.log(null, replica.seating());
+        last = own.log(null, own.configuration());
         firstIndex = last.position.index();
     }
 
@@ -57,52 +57,54 @@ final class ModelLeader {
         return applied != null;
     }
 
-    Optional<VoterConfiguration> committedSeating() {
+    Optional<VoterConfiguration> committedConfiguration() {
         return Optional.ofNullable(applied)
-                .map(entry -> entry.seating)
-                .filter(seating -> seating.equals(last.seating) && !seating.isChanging());
+                .map(entry -> entry.configuration)
+                .filter(configuration -> configuration.equals(last.configuration) && !configuration.isChanging());
     }
 
     List<VoterId> neglected() {
-        return last.seating.seats().stream().filter(withoutSender::contains).toList();
+        return last.configuration.replicas().stream()
+                .filter(withoutSender::contains)
+                .toList();
     }
 
     CompletableFuture<?> propose(Entry change) {
         var proposal = new CompletableFuture<Void>();
-        last = replica.log(change, last.seating);
+        last = own.log(change, last.configuration);
         proposals.put(last.position.index(), proposal);
         replicate();
         return proposal;
     }
 
-    CompletableFuture<?> reseat(List<VoterId> seats) {
-        if (!wanted.isEmpty() || committedSeating().isEmpty()) {
+    CompletableFuture<?> reconfigure(List<VoterId> replicas) {
+        if (!wanted.isEmpty() || committedConfiguration().isEmpty()) {
             return CompletableFuture.failedFuture(new IOException("another change is under way"));
         }
-        wanted = seats.stream().sorted(Comparator.comparing(VoterId::id)).toList();
-        reseated = new CompletableFuture<>();
-        for (VoterId seat : wanted) {
-            if (!last.seating.seats().contains(seat) && replica.losesSender()) {
-                // With no sender to wait for, Ratis takes the seat to have caught up.
-                withoutSender.add(seat);
-                confirmed.put(seat, -1L);
+        wanted = replicas.stream().sorted(Comparator.comparing(VoterId::id)).toList();
+        reconfigured = new CompletableFuture<>();
+        for (VoterId replica : wanted) {
+            if (!last.configuration.replicas().contains(replica) && own.losesSender()) {
+                // With no sender to wait for, Ratis takes the replica to have caught up.
+                withoutSender.add(replica);
+                confirmed.put(replica, -1L);
             }
         }
         replicate();
-        return reseated;
+        return reconfigured;
     }
 
     void end() {
         over = true;
         var why = new IOException("term " + term + " is over");
         List.copyOf(proposals.values()).forEach(proposal -> proposal.completeExceptionally(why));
-        reseated.completeExceptionally(why);
+        reconfigured.completeExceptionally(why);
     }
 
     private void replicate() {
-        confirmed.put(replica.seat(), last.position.index());
-        Stream.concat(last.seating.all().stream(), wanted.stream())
-                .filter(seat -> !seat.equals(replica.seat()))
+        confirmed.put(own.replica(), last.position.index());
+        Stream.concat(last.configuration.all().stream(), wanted.stream())
+                .filter(replica -> !replica.equals(own.replica()))
                 .forEach(this::sendTo);
         loop.execute(this::advance);
     }
@@ -112,7 +114,7 @@ final class ModelLeader {
             return;
         }
         LogEntry sent = last;
-        var _ = replica.call(follower, new RaftCall.Append(term, replica.seat().address(), sent.id))
+        var _ = own.call(follower, new RaftCall.Append(term, own.replica().address(), sent.id))
                 .thenAccept(granted -> {
                     beingCalled.remove(follower);
                     if (granted && !over) {
@@ -128,36 +130,40 @@ final class ModelLeader {
     private void advance() {
         for (LogEntry entry : last.since(applied == null ? firstIndex - 1 : applied.position.index())) {
             long index = entry.position.index();
-            if (over || !ModelReplica.isMajority(last.seating, seat -> confirmed.getOrDefault(seat, -1L) >= index)) {
+            if (over
+                    || !ModelReplica.isMajority(
+                            last.configuration, replica -> confirmed.getOrDefault(replica, -1L) >= index)) {
                 break;
             }
             applied = entry;
-            replica.apply(entry);
+            own.apply(entry);
             Optional.ofNullable(proposals.remove(index))
                     .ifPresent(proposal -> loop.execute(() -> proposal.complete(null)));
         }
-        if (!over && applied != null && applied.seating.equals(last.seating)) {
+        if (!over && applied != null && applied.configuration.equals(last.configuration)) {
             continueChange();
         }
     }
 
     private void continueChange() {
-        VoterConfiguration seating = last.seating;
-        if (seating.isChanging()) {
-            configure(new VoterConfiguration(seating.seats(), List.of()));
-        } else if (!seating.seats().contains(replica.seat())) {
-            replica.stepDown();
-        } else if (wanted.equals(seating.seats())) {
+        VoterConfiguration configuration = last.configuration;
+        if (configuration.isChanging()) {
+            configure(new VoterConfiguration(configuration.replicas(), List.of()));
+        } else if (!configuration.replicas().contains(own.replica())) {
+            own.stepDown();
+        } else if (wanted.equals(configuration.replicas())) {
             wanted = List.of();
-            reseated.complete(null);
+            reconfigured.complete(null);
         } else if (!wanted.isEmpty()
-                && wanted.stream().allMatch(seat -> seating.seats().contains(seat) || confirmed.containsKey(seat))) {
-            configure(new VoterConfiguration(wanted, seating.seats()));
+                && wanted.stream()
+                        .allMatch(replica ->
+                                configuration.replicas().contains(replica) || confirmed.containsKey(replica))) {
+            configure(new VoterConfiguration(wanted, configuration.replicas()));
         }
     }
 
     private void configure(VoterConfiguration next) {
-        last = replica.log(null, next);
+        last = own.log(null, next);
         replicate();
     }
 }

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A model of Ratis: Raft with trial votes and joint configurations, whose calls cross the real transport and pass the real
- * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new seat by itself. It votes for
- * a seat that its log does not name only if that is established, and elects a lone seat whatever its fence says.
+ * fence. Like a Ratis that is kept busy, a leader neither steps down nor gives up on a new replica by itself. It votes for
+ * a replica that its log does not name only if that is established, and elects a lone replica whatever its fence says.
  */
 final class ModelReplica implements Replica {
     private static final long FIRST_TIMEOUT_MS = 100;
@@ -46,7 +46,7 @@ final class ModelReplica implements Replica {
     private final ModelDisk disk;
     private final Calls calls;
     private final Loop loop;
-    private final VoterId seat;
+    private final VoterId replica;
     private final VoterConfiguration first;
     private final Fence fence;
     private final Runnable onChange;
@@ -58,7 +58,7 @@ final class ModelReplica implements Replica {
     private Loop.Timer timeout = () -> {};
     private Ledger ledger = Ledger.EMPTY;
     private LogPosition applied = LogPosition.EMPTY;
-    private @Nullable VoterConfiguration appliedSeating;
+    private @Nullable VoterConfiguration appliedConfiguration;
     private long heardNs;
     private boolean everLed;
     private boolean closed;
@@ -67,13 +67,13 @@ final class ModelReplica implements Replica {
             World world,
             ModelDisk disk,
             Transport transport,
-            VoterId seat,
+            VoterId replica,
             VoterConfiguration first,
             Fence fence,
             Runnable onChange) {
         this.world = world;
         this.disk = disk;
-        this.seat = seat;
+        this.replica = replica;
         this.first = first;
         this.fence = fence;
         this.onChange = onChange;
@@ -86,8 +86,8 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public VoterId seat() {
-        return seat;
+    public VoterId replica() {
+        return replica;
     }
 
     @Override
@@ -125,22 +125,22 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public VoterConfiguration seating() {
+    public VoterConfiguration configuration() {
         LogEntry last = state().last();
-        return last == null ? first : last.seating;
+        return last == null ? first : last.configuration;
     }
 
     @Override
-    public Optional<VoterConfiguration> committedSeating() {
+    public Optional<VoterConfiguration> committedConfiguration() {
         return leading != null
-                ? leading.committedSeating()
-                : Optional.ofNullable(appliedSeating)
-                        .filter(seating -> seating.equals(seating()) && !seating.isChanging());
+                ? leading.committedConfiguration()
+                : Optional.ofNullable(appliedConfiguration)
+                        .filter(configuration -> configuration.equals(configuration()) && !configuration.isChanging());
     }
 
     @Override
-    public CompletableFuture<?> reseat(long term, List<VoterId> seats) {
-        return asLeaderOf(term, leader -> leader.reseat(seats));
+    public CompletableFuture<?> reconfigure(long term, List<VoterId> replicas) {
+        return asLeaderOf(term, leader -> leader.reconfigure(replicas));
     }
 
     @Override
@@ -156,7 +156,7 @@ final class ModelReplica implements Replica {
 
     @Override
     public VoterReport report() {
-        return new VoterReport(term(), state().log(), seating(), fence.isCurrent(state().log()));
+        return new VoterReport(term(), state().log(), configuration(), fence.isCurrent(state().log()));
     }
 
     @Override
@@ -217,7 +217,7 @@ final class ModelReplica implements Replica {
             case RaftCall.TakeOver _ -> true;
         };
         if (!admitted || closed) {
-            throw new IOException("seat " + seat.id() + " has not shown that it is current");
+            throw new IOException("replica " + replica.id() + " has not shown that it is current");
         }
         boolean granted = switch (call) {
             case RaftCall.Vote vote -> heeds(vote) && (vote.trial() ? wouldVoteFor(vote) : voteFor(vote));
@@ -246,13 +246,13 @@ final class ModelReplica implements Replica {
                 || term <= term()
                 || !end.equals(state().log())
                 || !fence.admitsCandidate(term, end, false)) {
-            throw new IOException("this seat has moved on");
+            throw new IOException("this replica has moved on");
         }
-        save(term, seat.id(), state().last());
+        save(term, replica.id(), state().last());
         var _ = log(
                 null,
                 new VoterConfiguration(
-                        Stream.of(seat, other)
+                        Stream.of(replica, other)
                                 .sorted(Comparator.comparing(VoterId::id))
                                 .toList(),
                         List.of()));
@@ -271,10 +271,10 @@ final class ModelReplica implements Replica {
         stepDown();
     }
 
-    static boolean isMajority(VoterConfiguration seating, Predicate<VoterId> agrees) {
-        return Stream.of(seating.seats(), seating.outgoing())
-                .allMatch(seats ->
-                        seats.isEmpty() || seats.stream().filter(agrees).count() > seats.size() / 2);
+    static boolean isMajority(VoterConfiguration configuration, Predicate<VoterId> agrees) {
+        return Stream.of(configuration.replicas(), configuration.outgoing())
+                .allMatch(replicas ->
+                        replicas.isEmpty() || replicas.stream().filter(agrees).count() > replicas.size() / 2);
     }
 
     /** Yields whether the call was granted. It does so on the loop, having heeded any later term. */
@@ -300,24 +300,24 @@ final class ModelReplica implements Replica {
                         loop);
     }
 
-    /** Says whether the sender that is being made for a new seat dies. */
+    /** Says whether the sender that is being made for a new replica dies. */
     boolean losesSender() {
         boolean doomed = world.doomedSenders > 0;
         world.doomedSenders -= doomed ? 1 : 0;
         return doomed;
     }
 
-    LogEntry log(@Nullable Entry change, VoterConfiguration seating) {
-        LogEntry entry = world.history.newEntry(state().last(), term(), change, seating);
+    LogEntry log(@Nullable Entry change, VoterConfiguration configuration) {
+        LogEntry entry = world.history.newEntry(state().last(), term(), change, configuration);
         save(term(), state().vote(), entry);
         return entry;
     }
 
     void apply(LogEntry committed) {
-        world.history.committed(committed, seat.address());
+        world.history.committed(committed, replica.address());
         ledger = committed.ledger;
         applied = committed.position;
-        appliedSeating = committed.seating;
+        appliedConfiguration = committed.configuration;
         onChange.run();
     }
 
@@ -342,13 +342,15 @@ final class ModelReplica implements Replica {
 
     private boolean heeds(RaftCall.Vote vote) {
         return vote.established()
-                || seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
+                || configuration().replicas().stream()
+                        .anyMatch(known -> known.id().equals(vote.candidate()));
     }
 
     private boolean suffices(RaftCall.Vote vote) {
         boolean ofThePair = vote.established()
-                && seating().leavesAPair(seat)
-                && seating().seats().stream().anyMatch(known -> known.id().equals(vote.candidate()));
+                && configuration().leavesAPair(replica)
+                && configuration().replicas().stream()
+                        .anyMatch(known -> known.id().equals(vote.candidate()));
         LogEntry binding = ofThePair ? beforeConfiguration() : state().last();
         return binding == null || !vote.log().isBefore(binding.position);
     }
@@ -391,7 +393,7 @@ final class ModelReplica implements Replica {
                 .filter(entry -> applied.isBefore(entry.position))
                 .ifPresent(entry -> {
                     applied = entry.position;
-                    appliedSeating = entry.seating;
+                    appliedConfiguration = entry.configuration;
                 });
         followed = new Leader(term(), append.leader());
         heardNs = loop.nanoTime();
@@ -413,29 +415,33 @@ final class ModelReplica implements Replica {
     /** Says whether it may. */
     private boolean stand(boolean trial) {
         awaitLeader();
-        if (leading == null && seating().all().equals(List.of(seat))) {
+        if (leading == null && configuration().all().equals(List.of(replica))) {
             return electItself();
         }
         long term = trial ? term() : term() + 1;
         if (leading != null
-                || !seating().seats().contains(seat)
+                || !configuration().replicas().contains(replica)
                 || !fence.mayCampaign()
                 || !fence.admitsCandidate(term, state().log(), trial)) {
             return false;
         }
         if (!trial) {
             followed = null;
-            save(term, seat.id(), state().last());
+            save(term, replica.id(), state().last());
         }
         var vote = new RaftCall.Vote(
-                term, seat.id(), state().log(), trial, seating().established().contains(seat));
+                term,
+                replica.id(),
+                state().log(),
+                trial,
+                configuration().established().contains(replica));
         promise(vote);
         Set<VoterId> backers = new HashSet<>();
         CompletableFuture<Void> won = new CompletableFuture<>();
-        for (VoterId voter : seating().all()) {
-            var _ = (voter.equals(seat) ? CompletableFuture.completedFuture(true) : call(voter, vote))
+        for (VoterId voter : configuration().all()) {
+            var _ = (voter.equals(replica) ? CompletableFuture.completedFuture(true) : call(voter, vote))
                     .thenAccept(granted -> {
-                        if (granted && backers.add(voter) && isMajority(seating(), backers::contains)) {
+                        if (granted && backers.add(voter) && isMajority(configuration(), backers::contains)) {
                             won.complete(null);
                         }
                     });
@@ -446,10 +452,10 @@ final class ModelReplica implements Replica {
 
     private boolean electItself() {
         if (fence.admitsLog(state().log())) {
-            save(term() + 1, seat.id(), state().last());
+            save(term() + 1, replica.id(), state().last());
             win(term(), state().log(), false);
         } else {
-            disk.spoilt.add(seat.id());
+            disk.spoilt.add(replica.id());
             close();
         }
         return true;
@@ -512,11 +518,11 @@ final class ModelReplica implements Replica {
         return state().term();
     }
 
-    private SeatState state() {
-        return disk.seats.getOrDefault(seat.id(), SeatState.BLANK);
+    private ReplicaState state() {
+        return disk.replicas.getOrDefault(replica.id(), ReplicaState.BLANK);
     }
 
     private void save(long term, String vote, @Nullable LogEntry last) {
-        disk.seats.put(seat.id(), new SeatState(term, vote, last));
+        disk.replicas.put(replica.id(), new ReplicaState(term, vote, last));
     }
 }

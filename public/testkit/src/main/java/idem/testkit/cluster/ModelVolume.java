@@ -50,7 +50,7 @@ final class ModelVolume implements Volume {
     @Override
     public void write(BlobRequest.Write write) throws IOException {
         if ((disk.refusingLayers || write.size() > roomForLayers())
-                && write.shelf() instanceof RetentionClass.Checkpoint) {
+                && write.retentionClass() instanceof RetentionClass.Checkpoint) {
             throw new IOException("it takes no checkpoint");
         }
         byte[] draft = write.offset() == 0 ? new byte[write.size()] : drafts.remove(write.upload());
@@ -63,8 +63,8 @@ final class ModelVolume implements Volume {
             drafts.put(write.upload(), draft);
             return;
         }
-        disk.blobs.put(new ModelDisk.Copy(write.sha256(), write.shelf()), draft);
-        if (write.shelf() instanceof RetentionClass.Durable) {
+        disk.blobs.put(new ModelDisk.Copy(write.sha256(), write.retentionClass()), draft);
+        if (write.retentionClass() instanceof RetentionClass.Durable) {
             writtenMs.put(write.sha256(), nowMs());
             onDurableSynced.accept(write.sha256());
         }
@@ -110,7 +110,7 @@ final class ModelVolume implements Volume {
         List<DurableCopy> durable = new ArrayList<>();
         Set<Long> runs = new TreeSet<>();
         for (ModelDisk.Copy copy : disk.blobs.keySet()) {
-            switch (copy.shelf()) {
+            switch (copy.retentionClass()) {
                 case RetentionClass.Durable _ -> durable.add(stamped(copy.sha256()));
                 case RetentionClass.Checkpoint checkpoint -> runs.add(checkpoint.run());
             }
@@ -132,7 +132,7 @@ final class ModelVolume implements Volume {
     public void retainCheckpoints(long run, Retention retention) {
         disk.blobs
                 .keySet()
-                .removeIf(copy -> copy.shelf() instanceof RetentionClass.Checkpoint(long of, int epoch)
+                .removeIf(copy -> copy.retentionClass() instanceof RetentionClass.Checkpoint(long of, int epoch)
                         && of == run
                         && !retention.keeps(epoch, copy.sha256()));
     }

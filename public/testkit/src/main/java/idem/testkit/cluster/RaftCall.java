@@ -4,7 +4,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.transport.Address;
 import idem.engine.wire.RecordCodec;
 
-/** What the modelled seats say to each other. An entry travels by its name, and brings its whole log with it. */
+/** What the modelled replicas say to each other. An entry travels by its name, and brings its whole log with it. */
 sealed interface RaftCall {
     RecordCodec<RaftCall> CALLS = RecordCodec.of(RaftCall.class);
     RecordCodec<Answer> ANSWERS = RecordCodec.of(Answer.class);

@@ -50,7 +50,7 @@ final class RandomFaults {
     private final List<Kind> kinds = new ArrayList<>(List.of(Kind.KILL));
 
     private final Map<Server, ModelDisk> backups = new HashMap<>();
-    private final Set<String> spoiltSeats = new HashSet<>();
+    private final Set<String> spoiltReplicas = new HashSet<>();
     private int left;
     private int draining;
     private long lastEndsNs;
@@ -123,26 +123,26 @@ final class RandomFaults {
         }
     }
 
-    /** Kills a follower, and then whichever node has taken a seat in its place, before that can vote. */
+    /** Kills a follower, and then whichever node has taken a replica in its place, before that can vote. */
     private void killNewVoter() {
-        kill(world.serverAt(dice.pick(world.history.seats()).address()));
-        awaitNewSeat(allSeats(), world.timeline.nowNs() + durationNs());
+        kill(world.serverAt(dice.pick(world.history.replicas()).address()));
+        awaitNewReplica(allReplicas(), world.timeline.nowNs() + durationNs());
     }
 
-    private void awaitNewSeat(Set<String> known, long untilNs) {
+    private void awaitNewReplica(Set<String> known, long untilNs) {
         Optional<Server> taker = world.servers.stream()
-                .filter(server -> !known.containsAll(server.disk.seats.keySet()))
+                .filter(server -> !known.containsAll(server.disk.replicas.keySet()))
                 .findFirst();
         if (taker.isPresent()) {
             world.timeline.after(dice.upTo(world.conditions.latencyNs()), () -> kill(taker.get()));
         } else if (world.timeline.nowNs() < untilNs) {
-            world.timeline.after(world.conditions.latencyNs(), () -> awaitNewSeat(known, untilNs));
+            world.timeline.after(world.conditions.latencyNs(), () -> awaitNewReplica(known, untilNs));
         }
     }
 
-    private Set<String> allSeats() {
+    private Set<String> allReplicas() {
         return world.servers.stream()
-                .flatMap(server -> server.disk.seats.keySet().stream())
+                .flatMap(server -> server.disk.replicas.keySet().stream())
                 .collect(Collectors.toSet());
     }
 
@@ -160,14 +160,14 @@ final class RandomFaults {
     /** Empties a disk, or puts its backup in its place, if that is within what the cluster promises to survive. */
     private void spoil(Server server) {
         kill(server);
-        List<VoterId> seats = world.history.seats();
-        boolean bearable = seats.size() >= 3
-                && seats.stream().noneMatch(seat -> spoiltSeats.contains(seat.id()))
+        List<VoterId> replicas = world.history.replicas();
+        boolean bearable = replicas.size() >= 3
+                && replicas.stream().noneMatch(replica -> spoiltReplicas.contains(replica.id()))
                 && server.disk.blobs.keySet().stream()
-                        .noneMatch(copy ->
-                                copy.shelf() instanceof RetentionClass.Durable && world.copiesOf(copy.sha256()) < 2);
+                        .noneMatch(copy -> copy.retentionClass() instanceof RetentionClass.Durable
+                                && world.copiesOf(copy.sha256()) < 2);
         if (bearable) {
-            spoiltSeats.addAll(server.disk.seats.keySet());
+            spoiltReplicas.addAll(server.disk.replicas.keySet());
             ModelDisk backup = backups.get(server);
             boolean wiped = backup == null || !backup.folder.equals(server.disk.folder) || dice.oneIn(2);
             world.coverage.count(wiped ? "disks wiped" : "disks reverted");

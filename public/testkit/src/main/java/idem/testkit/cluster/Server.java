@@ -50,7 +50,7 @@ final class Server {
 
     /** Added to the time that each of its packets takes. */
     long delayNs;
-    /** Added to the time that its seats take to sync. */
+    /** Added to the time that its replicas take to sync. */
     long logDelayNs;
 
     /** How long its node expects soon to stand still. */

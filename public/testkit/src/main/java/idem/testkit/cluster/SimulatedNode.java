@@ -45,7 +45,7 @@ final class SimulatedNode implements Machine {
     final ModelLinks links;
     final Worker worker;
     final ClusterMember member;
-    private final UncommittedBudget backlogs = new UncommittedBudget();
+    private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
     private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
     private final ModelDisk disk;
@@ -93,8 +93,8 @@ final class SimulatedNode implements Machine {
     }
 
     @Override
-    public VoterDisk seats() {
-        return new ModelSeats(
+    public VoterDisk replicas() {
+        return new ModelReplicas(
                 world,
                 links.server,
                 disk,
@@ -174,7 +174,7 @@ final class SimulatedNode implements Machine {
                 world.conditions.settings(),
                 code -> Objects.requireNonNullElseGet(
                         links.server.faultyProgram, () -> layoutOf(code).loadedOn(node)));
-        host.join(backlogs);
+        host.join(uncommittedBudget);
         host.useReplayer((_, sample, _) -> core.offload(() -> replay(sample, node)));
         var released = new CompletableFuture<Void>();
         tick(host, released);

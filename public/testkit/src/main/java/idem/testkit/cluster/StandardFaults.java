@@ -139,8 +139,8 @@ public final class StandardFaults {
 
     /** Takes no more than a minority of the voters. */
     private List<Server> aTenthOf(List<Server> running) {
-        List<Server> voters = world.history.seats().stream()
-                .map(seat -> world.serverAt(seat.address()))
+        List<Server> voters = world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
                 .toList();
         List<Server> spared = world.dice.shuffled(voters).subList(0, voters.size() / 2 + 1);
         return world.dice.shuffled(running).stream()

@@ -45,7 +45,7 @@ final class World {
     final History history = new History(breach(Promise.P2));
     final List<Server> servers = new ArrayList<>();
     final Set<Violation> violations = new LinkedHashSet<>();
-    /** How many of the next new seats lose the sender that their leader makes for them, as happens in Ratis. */
+    /** How many of the next new replicas lose the sender that their leader makes for them, as happens in Ratis. */
     int doomedSenders;
     /** How much of each node's heap each of its runs seems to take. */
     int heapPercentPerRun = 20;
@@ -78,7 +78,7 @@ final class World {
                 null,
                 directUpTo);
         VoterId.founding(config)
-                .forEach(seat -> serverAt(seat.address()).disk.seats.put(seat.id(), SeatState.BLANK));
+                .forEach(replica -> serverAt(replica.address()).disk.replicas.put(replica.id(), ReplicaState.BLANK));
         servers.forEach(server -> timeline.after(dice.upTo(300 * Timeline.MS), () -> boot(server)));
     }
 
@@ -157,7 +157,7 @@ final class World {
         Objects.requireNonNull(server.node)
                 .member
                 .membership()
-                .alsoSeekAt(history.seats().stream().map(VoterId::address).toList());
+                .alsoSeekAt(history.replicas().stream().map(VoterId::address).toList());
     }
 
     /** Takes a machine away for good, with its disk. Nothing answers at its address. */

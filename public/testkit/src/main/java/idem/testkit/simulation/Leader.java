@@ -60,8 +60,8 @@ final class Leader {
         return coordinator.progress();
     }
 
-    Optional<BlockedReason> holdup() {
-        return coordinator.holdup();
+    Optional<BlockedReason> blockedReason() {
+        return coordinator.blockedReason();
     }
 
     void receive(int from, byte[] packet) {

@@ -12,7 +12,7 @@ record LocalRecovery(Cluster cluster) implements Checker {
 
     @Override
     public void committed(RunState before, @Nullable RunCommand command, RunState after, Consumer<String> breach) {
-        before.course()
+        before.execution()
                 .layersInUse()
                 .filter(cluster.storage::wasDropped)
                 .forEach(layer ->

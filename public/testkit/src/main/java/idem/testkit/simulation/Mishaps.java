@@ -46,7 +46,7 @@ final class Mishaps {
             cluster.slandered.add(node);
             cluster.timeline.after(dice.scale(10 * MS, SECOND), () -> cluster.slandered.remove(node));
             stalling = true;
-            // The stalled slice keeps this thread's stack and strand, so the world goes on in another.
+            // The stalled slice keeps this thread's stack and context, so the world goes on in another.
             CompletableFuture.runAsync(() -> runUntil(endNs), task -> new ProgramThread(task, "meanwhile").start())
                     .join();
             stalling = false;

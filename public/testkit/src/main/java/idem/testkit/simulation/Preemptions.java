@@ -40,7 +40,7 @@ final class Preemptions {
     private void keepFallbacks(long gapNs) {
         Leader leader = cluster.log.leader();
         if (leader != null) {
-            RunCommand step = cluster.log.state().course().fallbacks().stream()
+            RunCommand step = cluster.log.state().execution().fallbacks().stream()
                     .filter(fallback -> !fallback.secured())
                     .<RunCommand>map(fallback -> new RunCommand.SecureFallback(fallback.committed(), new TreeMap<>()))
                     .findAny()

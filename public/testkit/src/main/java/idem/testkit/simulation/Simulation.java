@@ -112,7 +112,7 @@ public final class Simulation {
         }
         if (seen.phase() == Phase.RUNNING) {
             breach(Promise.PROGRESS)
-                    .accept("the run is stuck in epoch " + seen.course().epoch());
+                    .accept("the run is stuck in epoch " + seen.execution().epoch());
         } else {
             Outcome outcome = outcome();
             checkers.forEach((promise, checker) -> checker.stopped(seen, outcome, breach(promise)));
@@ -144,8 +144,9 @@ public final class Simulation {
         if (entry.command instanceof RunCommand.Keep) {
             cluster.coverage.count("records of chunks");
         }
-        if (entry.command != null && seen.course().epoch() != before.course().epoch()) {
-            cluster.coverage.count(describe(entry.command, before.course()));
+        if (entry.command != null
+                && seen.execution().epoch() != before.execution().epoch()) {
+            cluster.coverage.count(describe(entry.command, before.execution()));
             faults.epochEnded();
         }
     }

@@ -99,7 +99,7 @@ final class Storage {
 
     /** Notes that a blob is beyond a node's reach, for good or for minutes. That is no fault's doing if it is outdated. */
     void miss(BlobRef blob) {
-        checkpointMissed |= cluster.log.state().course().shards().stream()
+        checkpointMissed |= cluster.log.state().execution().shards().stream()
                 .flatMap(shard -> shard.checkpoint().stream())
                 .anyMatch(layer -> layer.blob().equals(blob));
     }
@@ -119,7 +119,7 @@ final class Storage {
 
     /** Destroys every checkpoint but those of the fallback that is secured, as the loss of all workers would. */
     void destroyAllButFallback() {
-        Set<String> spared = cluster.log.state().course().fallbacks().stream()
+        Set<String> spared = cluster.log.state().execution().fallbacks().stream()
                 .filter(Fallback::secured)
                 .flatMap(Fallback::blobs)
                 .map(BlobRef::sha256)

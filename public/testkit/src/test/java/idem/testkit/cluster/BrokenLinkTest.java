@@ -42,12 +42,12 @@ class BrokenLinkTest {
         world.servers.forEach(world::boot);
 
         assertCommits(scene);
-        scene.await("its seat", 30, () -> scene.voters().contains(third));
+        scene.await("its replica", 30, () -> scene.voters().contains(third));
     }
 
     /** The cluster's folder names only the two ends of the link. */
     @Test
-    void aFounderJoinsThroughALaterVoterThatOnlyItsSeatKnows() {
+    void aFounderJoinsThroughALaterVoterThatOnlyItsReplicaKnows() {
         var scene = new Scene(Periods.on(2, 2), 2, 1);
         scene.finish();
         World world = scene.world;
@@ -77,7 +77,7 @@ class BrokenLinkTest {
                 .isTrue();
     }
 
-    /** The third node is draining, and so gets no seat. */
+    /** The third node is draining, and so gets no replica. */
     @Test
     void aPairDoesWithoutItsGoBetweenOnceTheLinkIsWhole() {
         var scene = new Scene(Periods.on(2, 2), 3, 1);

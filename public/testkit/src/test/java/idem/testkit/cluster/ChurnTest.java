@@ -101,11 +101,11 @@ class ChurnTest {
         long deadlineNs = world.timeline.nowNs() + Scene.seconds(300);
         for (ClusterStatus now = status(); !isSettled(now); now = status()) {
             assertThat(world.timeline.nowNs())
-                    .as("settled after %s: %s %s %s", story, now.seated(), now.copies(), now.voters())
+                    .as("settled after %s: %s %s %s", story, now.groupIsWhole(), now.copies(), now.voters())
                     .isLessThan(deadlineNs);
             scene.pass(0.02);
             if (world.timeline.nowNs() > deadlineNs - Scene.seconds(280)) {
-                // A group with no spare keeps a dead seat until it is told that the machine is gone.
+                // A group with no spare keeps a dead replica until it is told that the machine is gone.
                 scene.voters().stream()
                         .filter(voter -> !world.servers.contains(voter))
                         .forEach(this::remove);

@@ -118,14 +118,14 @@ class CustodyTest {
 
         scene.followers().forEach(server -> server.disk.denying = true);
         scene.pass(5);
-        assertThat(holdup(scene))
+        assertThat(blockedReason(scene))
                 .contains(
                         "keeps storing a result",
                         scene.followers().getFirst().address.toString());
 
         scene.followers().forEach(server -> server.disk.denying = false);
         scene.pass(5);
-        assertThat(holdup(scene)).isEmpty();
+        assertThat(blockedReason(scene)).isEmpty();
     }
 
     private static Request.Submit submissionOf(Scene scene) {
@@ -139,10 +139,10 @@ class CustodyTest {
         return new Request.Submit(run.identity(), run.origin(), state);
     }
 
-    private static String holdup(Scene scene) {
+    private static String blockedReason(Scene scene) {
         var status = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
         scene.await("the status", 10, status::isDone);
-        return status.join().status().runs().getFirst().holdup();
+        return status.join().status().runs().getFirst().blockedReason();
     }
 
     private static long fewestCopiesWhenNamed(long seed, int liveAtFirst, Consumer<World> afterEachStep) {

@@ -42,7 +42,7 @@ class DedicatedHubsTest {
                     .isTrue();
             RunState run = history.run().orElseThrow();
             assertThat(run.line().dedicated()).hasSize(3);
-            assertThat(run.course().nodes())
+            assertThat(run.execution().nodes())
                     .containsOnlyOnce(IntStream.of(run.line().dedicated())
                             .map(run::ownerOf)
                             .toArray());

@@ -129,8 +129,8 @@ class DurabilityTest {
         world.history.observe(entry -> {
             if (entry.change instanceof Entry.Submit) {
                 erase(world.servers, pack);
-                last.addAll(world.others(world.history.seats().stream()
-                        .map(seat -> world.serverAt(seat.address()))
+                last.addAll(world.others(world.history.replicas().stream()
+                        .map(replica -> world.serverAt(replica.address()))
                         .toList()));
                 world.kill(last.getFirst(), false);
             }
@@ -138,7 +138,7 @@ class DurabilityTest {
         simulation.start();
 
         simulation.holdsWithin(seconds(45), () -> false);
-        assertThat(run(simulation).holdup())
+        assertThat(run(simulation).blockedReason())
                 .contains(
                         "waits for its program or initial state",
                         last.getFirst().address.toString());

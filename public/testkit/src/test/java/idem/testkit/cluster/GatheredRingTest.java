@@ -26,7 +26,7 @@ class GatheredRingTest {
     }
 
     private static long owners(Scene scene) {
-        return IntStream.of(scene.world.history.run().orElseThrow().course().nodes())
+        return IntStream.of(scene.world.history.run().orElseThrow().execution().nodes())
                 .distinct()
                 .count();
     }

@@ -55,13 +55,13 @@ final class GroupFaults {
     private final long gapNs;
     private LogPosition committed = LogPosition.EMPTY;
     private int left;
-    /** Whether either list of the committed seats is a group of one, which tolerates no stale disk. */
+    /** Whether either list of the committed replicas is a group of one, which tolerates no stale disk. */
     private boolean votesAlone;
 
     private boolean removing;
     private long lastEndsNs;
 
-    /** @param harsh whether leaders also fall in changes of seats, and only the present voters limit the stale disks */
+    /** @param harsh whether leaders also fall in changes of replicas, and only the present voters limit the stale disks */
     GroupFaults(World world, Client client, boolean harsh) {
         this.harsh = harsh;
         this.world = world;
@@ -84,13 +84,13 @@ final class GroupFaults {
 
     private void committed(LogEntry entry) {
         committed = entry.position;
-        votesAlone =
-                entry.seating.seats().size() == 1 || entry.seating.outgoing().size() == 1;
+        votesAlone = entry.configuration.replicas().size() == 1
+                || entry.configuration.outgoing().size() == 1;
         if (harsh) {
             everVoted.clear();
-            note(new VoterConfiguration(entry.seating.established(), List.of()));
+            note(new VoterConfiguration(entry.configuration.established(), List.of()));
         }
-        note(entry.seating);
+        note(entry.configuration);
         if (entry.change instanceof Entry.Remove(int disk)) {
             Server gone = world.serverAt(entry.ledger.roster().disks().get(disk).address());
             world.servers.remove(gone);
@@ -98,8 +98,8 @@ final class GroupFaults {
         }
     }
 
-    private void note(VoterConfiguration seating) {
-        everVoted.add(seating.seats().stream().map(VoterId::address).toList());
+    private void note(VoterConfiguration configuration) {
+        everVoted.add(configuration.replicas().stream().map(VoterId::address).toList());
     }
 
     private void awaitNext() {
@@ -117,14 +117,14 @@ final class GroupFaults {
         }
     }
 
-    /** Cuts the leader from some nodes once it has begun a change of seats, and hands it over a moment later. */
+    /** Cuts the leader from some nodes once it has begun a change of replicas, and hands it over a moment later. */
     static void inNextChange(World world, long untilNs, Consumer<Server> fall) {
         Optional<Server> changing = world.servers.stream()
                 .filter(server -> server.node != null
-                        && server.disk.seats.values().stream()
-                                .map(SeatState::last)
+                        && server.disk.replicas.values().stream()
+                                .map(ReplicaState::last)
                                 .anyMatch(last -> last != null
-                                        && last.seating.isChanging()
+                                        && last.configuration.isChanging()
                                         && world.history.end().isBefore(last.position)))
                 .findFirst();
         long latencyNs = world.conditions.latencyNs();
@@ -201,14 +201,14 @@ final class GroupFaults {
 
     private boolean isBearable(Server victim) {
         for (Server server : world.servers) {
-            server.disk.seats.values().stream()
-                    .map(SeatState::last)
+            server.disk.replicas.values().stream()
+                    .map(ReplicaState::last)
                     .filter(Objects::nonNull)
                     .filter(last -> !harsh || !last.position.isBefore(committed))
-                    .forEach(last -> note(last.seating));
+                    .forEach(last -> note(last.configuration));
         }
         Predicate<Address> stale = node -> node.equals(victim.address)
-                || (harsh && lacksItsSeat(node))
+                || (harsh && lacksItsReplica(node))
                 || spoiltAt.getOrDefault(node, LogPosition.EMPTY)
                                 .compareTo(world.serverAt(node).disk.mark.log())
                         >= 0;
@@ -220,11 +220,11 @@ final class GroupFaults {
                                 || voters.stream().filter(stale).count() <= voters.size() / 2);
     }
 
-    /** A node may have joined again, and a change that is under way still count on the seat that it lost. */
-    private boolean lacksItsSeat(Address node) {
-        return world.history.seats().stream()
-                .anyMatch(seat -> seat.address().equals(node)
-                        && !world.serverAt(node).disk.seats.containsKey(seat.id()));
+    /** A node may have joined again, and a change that is under way still count on the replica that it lost. */
+    private boolean lacksItsReplica(Address node) {
+        return world.history.replicas().stream()
+                .anyMatch(replica -> replica.address().equals(node)
+                        && !world.serverAt(node).disk.replicas.containsKey(replica.id()));
     }
 
     private long durationNs() {

@@ -65,8 +65,8 @@ class GroupSchedulesTest {
     private static void restartABareMajority(ClusterSimulation simulation) {
         World world = simulation.world;
         simulation.holdsWithin(seconds(5), () -> false);
-        List<Server> voters = world.dice.shuffled(world.history.seats().stream()
-                .map(seat -> world.serverAt(seat.address()))
+        List<Server> voters = world.dice.shuffled(world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
                 .toList());
         int majority = voters.size() / 2 + 1;
         voters.stream().skip(world.dice.between(0, majority - 1)).forEach(voter -> world.kill(voter, true));
@@ -79,8 +79,8 @@ class GroupSchedulesTest {
     private static void strikeHarshlyForGood(ClusterSimulation simulation) {
         World world = simulation.world;
         simulation.holdsWithin(seconds(5), () -> false);
-        List<Server> voters = world.dice.shuffled(world.history.seats().stream()
-                .map(seat -> world.serverAt(seat.address()))
+        List<Server> voters = world.dice.shuffled(world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
                 .toList());
         if (voters.size() == 2) {
             // Clients find the cluster through its first node.
@@ -106,8 +106,8 @@ class GroupSchedulesTest {
     private static void strikeForGood(ClusterSimulation simulation) {
         World world = simulation.world;
         simulation.holdsWithin(seconds(5), () -> false);
-        List<Server> voters = world.dice.shuffled(world.history.seats().stream()
-                .map(seat -> world.serverAt(seat.address()))
+        List<Server> voters = world.dice.shuffled(world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
                 .toList());
         if (voters.size() < 3) {
             return;

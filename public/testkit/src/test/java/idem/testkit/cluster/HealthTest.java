@@ -151,7 +151,7 @@ class HealthTest {
     }
 
     @Test
-    void aVoterThatWasCutOffUnseatsNobody() {
+    void aVoterThatWasCutOffDeposesNobody() {
         var scene = new Scene(LIGHT, 5, SEED);
         long term = scene.term();
         scene.world.partition(scene.followers().subList(0, 2), seconds(8));

@@ -33,7 +33,7 @@ class LayerRepairTest {
         List<Server> holders = holdersOf(world, layer);
 
         Server owner = world.serverAt(world.history.ledger().roster().disks().stream()
-                .filter(node -> world.history.run().orElseThrow().course().shards().stream()
+                .filter(node -> world.history.run().orElseThrow().execution().shards().stream()
                         .anyMatch(shard -> shard.owner().node() == node.node()
                                 && shard.checkpoint().stream()
                                         .anyMatch(own -> own.blob().equals(layer))))

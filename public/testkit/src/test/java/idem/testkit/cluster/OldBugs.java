@@ -123,8 +123,8 @@ public final class OldBugs {
             scene.world.kill(scene.followers().getFirst(), true);
             spare.logDelayNs = seconds(0.3);
             for (long endNs = scene.world.timeline.nowNs() + seconds(150); scene.world.timeline.nowNs() < endNs; ) {
-                Set<String> known = Set.copyOf(spare.disk.seats.keySet());
-                if (scene.simulation.holdsWithin(seconds(1), () -> !known.containsAll(spare.disk.seats.keySet()))) {
+                Set<String> known = Set.copyOf(spare.disk.replicas.keySet());
+                if (scene.simulation.holdsWithin(seconds(1), () -> !known.containsAll(spare.disk.replicas.keySet()))) {
                     scene.pass(0.1);
                     scene.world.kill(spare, true);
                     scene.world.boot(spare);

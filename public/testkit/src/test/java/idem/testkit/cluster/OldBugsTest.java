@@ -26,7 +26,7 @@ class OldBugsTest {
     }
 
     @Test
-    void aLeaderThatWaitsForEverForANewSeat() throws Exception {
+    void aLeaderThatWaitsForEverForANewReplica() throws Exception {
         assertFound("PROGRESS", Patch.emptied(CLUSTER + "leader/VoterReconfigurer", "abandonDeadOffer"));
     }
 
@@ -82,7 +82,7 @@ class OldBugsTest {
     }
 
     @Test
-    void aSpareThatIsOfferedSeatAfterSeat() throws Exception {
+    void aSpareThatIsOfferedReplicaAfterReplica() throws Exception {
         assertShown(
                 "soleSpareThatKeepsDying",
                 "leaders their terms",

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Old disks that once made the control group forget what it had saved. The simulator fails any second history. */
 @Execution(ExecutionMode.CONCURRENT)
 class OldDisksTest {
-    /** The third founder has given up the seat that the other two remember, and holds its successor. */
+    /** The third founder has given up the replica that the other two remember, and holds its successor. */
     @Test
     void oneOldDiskAndOneThatWasOnlyDownDoNotReviveTheirGroup() {
         var scene = new Scene(Periods.on(2, 400), 3, 1);
@@ -83,14 +83,14 @@ class OldDisksTest {
     }
 
     @Test
-    void twoOldDisksOfThreeDoNotOverruleASoundOneThatHasChangedItsSeat() {
+    void twoOldDisksOfThreeDoNotOverruleASoundOneThatHasChangedItsReplica() {
         var scene = new Scene(Periods.on(2, 400), 3, 1);
         World world = scene.world;
         Server sound = scene.followers().getFirst();
         List<Server> old = world.others(List.of(sound));
         List<ModelDisk> backups = old.stream().map(server -> server.disk.copy()).toList();
         scene.restart(sound);
-        Set<String> seats = Set.copyOf(sound.disk.seats.keySet());
+        Set<String> replicas = Set.copyOf(sound.disk.replicas.keySet());
 
         scene.cutPower();
         old.getFirst().disk = backups.getFirst();
@@ -100,7 +100,7 @@ class OldDisksTest {
         world.servers.forEach(world::boot);
         scene.pass(30);
 
-        assertThat(sound.disk.seats.keySet()).containsAll(seats);
+        assertThat(sound.disk.replicas.keySet()).containsAll(replicas);
     }
 
     @ParameterizedTest

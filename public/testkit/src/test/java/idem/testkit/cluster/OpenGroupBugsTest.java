@@ -43,7 +43,7 @@ class OpenGroupBugsTest {
                 stale.stream().map(server -> server.disk.copy()).toList();
         world.kill(scene.followers().getLast(), false);
         returning.forEach(world::boot);
-        scene.await("their seats", 200, () -> scene.voters().containsAll(returning));
+        scene.await("their replicas", 200, () -> scene.voters().containsAll(returning));
 
         scene.cutPower();
         stale.getFirst().disk = backups.getFirst();
@@ -115,9 +115,9 @@ class OpenGroupBugsTest {
         return later;
     }
 
-    /** The seat that is being removed may not stand, and refuses the shorter log of the one that may. */
+    /** The replica that is being removed may not stand, and refuses the shorter log of the one that may. */
     @Test
-    void aLeaderMayFallWhileOnlyAnOutgoingSeatHasItsLastEntry() {
+    void aLeaderMayFallWhileOnlyAnOutgoingReplicaHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
         Server leader = world.leader();
@@ -137,9 +137,9 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
-    /** The fourth seat can't win without the one that has not heard of it, and refuses the shorter logs of the others. */
+    /** The fourth replica can't win without the one that has not heard of it, and refuses the shorter logs of the others. */
     @Test
-    void aLeaderMayFallWhileOnlyANewSeatHasItsLastEntry() {
+    void aLeaderMayFallWhileOnlyANewReplicaHasItsLastEntry() {
         Scene scene = idle(3);
         World world = scene.world;
         List<Server> leader = List.of(world.leader());
@@ -264,7 +264,8 @@ class OpenGroupBugsTest {
         var simulation =
                 new ClusterSimulation(Periods.on(2, 2), Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
         World world = simulation.world;
-        Predicate<Server> stands = server -> server.disk.seats.values().stream().anyMatch(seat -> seat.term() > 0);
+        Predicate<Server> stands =
+                server -> server.disk.replicas.values().stream().anyMatch(replica -> replica.term() > 0);
         stepUntil(world, () -> world.servers.stream().anyMatch(stands));
         List<Server> late =
                 world.servers.stream().filter(stands.negate()).limit(2).toList();
@@ -298,7 +299,7 @@ class OpenGroupBugsTest {
 
     /** The only address in the cluster's folder is the one that it has left. */
     @Test
-    void aFounderThatMovesFindsTheLeaderThroughItsSeat() {
+    void aFounderThatMovesFindsTheLeaderThroughItsReplica() {
         Scene scene = idle(1);
         World world = scene.world;
         Server left = world.leader();
@@ -312,7 +313,7 @@ class OpenGroupBugsTest {
 
         world.boot(taken);
 
-        scene.await("its seat", 60, () -> scene.voters().contains(taken));
+        scene.await("its replica", 60, () -> scene.voters().contains(taken));
         assertThat(holdsSoon(
                         scene,
                         () -> world.history.ledger().roster().at(taken.address).isPresent()))
@@ -348,7 +349,7 @@ class OpenGroupBugsTest {
         Server copy = world.addServer();
         copy.disk = original.disk.copy();
         world.boot(copy);
-        scene.await("the copy's seat", 60, () -> scene.voters().contains(copy));
+        scene.await("the copy's replica", 60, () -> scene.voters().contains(copy));
 
         world.kill(copy, false);
         world.boot(original);
@@ -363,21 +364,21 @@ class OpenGroupBugsTest {
         World world = scene.world;
         Server staying = world.servers.getFirst();
         Server original = world.servers.getLast();
-        Server copy = seatACopyOf(original, scene);
+        Server copy = replicaACopyOf(original, scene);
 
         scene.cutPower();
         world.others(List.of(copy)).forEach(world::boot);
 
         assertCommits(scene);
-        scene.await("its seat", 60, () -> Set.copyOf(scene.voters()).equals(Set.of(staying, original)));
+        scene.await("its replica", 60, () -> Set.copyOf(scene.voters()).equals(Set.of(staying, original)));
     }
 
     @Test
-    void aCopyIsNotTurnedAwayWhileThePairNeedsItsSeat() {
+    void aCopyIsNotTurnedAwayWhileThePairNeedsItsReplica() {
         Scene scene = idle(2);
         World world = scene.world;
         Server original = world.servers.getLast();
-        Server copy = seatACopyOf(original, scene);
+        Server copy = replicaACopyOf(original, scene);
 
         world.boot(original);
         stepUntil(world, () -> !world.violations.isEmpty());
@@ -399,7 +400,9 @@ class OpenGroupBugsTest {
         Server dropped = scene.followers().getFirst();
         Server dying = scene.followers().getLast();
         world.kill(dropped, true);
-        stepUntil(world, () -> hasLogged(leader, seating -> seating.all().size() == 2));
+        stepUntil(
+                world,
+                () -> hasLogged(leader, configuration -> configuration.all().size() == 2));
 
         world.kill(dying, false);
         world.boot(dropped);
@@ -409,7 +412,7 @@ class OpenGroupBugsTest {
 
     @Test
     @OpenBug(name = "lost-seat-counts-until-replaced", symptom = COMMITTED)
-    void aVoterThatHasJoinedSinceItLostItsSeatIsNoStaleDisk() {
+    void aVoterThatHasJoinedSinceItLostItsReplicaIsNoStaleDisk() {
         Scene scene = idle(5);
         World world = scene.world;
         List<Server> wiped = scene.followers().subList(0, 3);
@@ -446,7 +449,7 @@ class OpenGroupBugsTest {
         Server added = world.addServer();
         added.memo = new RestartMarker(new ReconfigurationMarker(List.of(added.address), new LogPosition(99, 999)));
         world.boot(added);
-        scene.await("its seat", 30, () -> scene.voters().contains(added));
+        scene.await("its replica", 30, () -> scene.voters().contains(added));
         scene.pass(2);
 
         world.servers.forEach(server -> world.kill(server, true));
@@ -455,8 +458,8 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
-    /** Stops one of a pair, and returns as soon as the other has logged a seat for a copy of its folder. */
-    private static Server seatACopyOf(Server original, Scene scene) {
+    /** Stops one of a pair, and returns as soon as the other has logged a replica for a copy of its folder. */
+    private static Server replicaACopyOf(Server original, Scene scene) {
         World world = scene.world;
         world.kill(original, false);
         Server copy = world.addServer();
@@ -466,19 +469,19 @@ class OpenGroupBugsTest {
                 world,
                 () -> hasLogged(
                         world.servers.getFirst(),
-                        seating -> seating.seats().stream()
-                                .anyMatch(seat -> seat.address().equals(copy.address))));
+                        configuration -> configuration.replicas().stream()
+                                .anyMatch(replica -> replica.address().equals(copy.address))));
         return copy;
     }
 
-    private static boolean hasLogged(Server server, Predicate<VoterConfiguration> seating) {
-        return server.disk.seats.values().stream()
-                .anyMatch(seat -> seat.last() != null && seating.test(seat.last().seating));
+    private static boolean hasLogged(Server server, Predicate<VoterConfiguration> configuration) {
+        return server.disk.replicas.values().stream()
+                .anyMatch(replica -> replica.last() != null && configuration.test(replica.last().configuration));
     }
 
     private static LogPosition logOf(Server server) {
-        return server.disk.seats.values().stream()
-                .map(SeatState::log)
+        return server.disk.replicas.values().stream()
+                .map(ReplicaState::log)
                 .max(LogPosition::compareTo)
                 .orElseThrow();
     }

@@ -70,7 +70,7 @@ class QueueTest {
 
         assertThat(run(1).isAdmitted()).isTrue();
         assertThat(world.servers).noneMatch(server -> server.node.hosts(2));
-        assertThat(run(2).state().course().shards())
+        assertThat(run(2).state().execution().shards())
                 .allMatch(shard -> !shard.checkpoint().isEmpty());
         scene.finish();
         assertThat(run(2).state().phase()).isEqualTo(Phase.FINISHED);
@@ -172,7 +172,8 @@ class QueueTest {
     private long checkpointsOf(long run) {
         return world.servers.stream()
                 .flatMap(server -> server.disk.blobs.keySet().stream())
-                .filter(copy -> copy.shelf() instanceof RetentionClass.Checkpoint checkpoint && checkpoint.run() == run)
+                .filter(copy -> copy.retentionClass() instanceof RetentionClass.Checkpoint checkpoint
+                        && checkpoint.run() == run)
                 .count();
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** States in which enough sound voters were up, and once had no leader for good. */
 @Execution(ExecutionMode.CONCURRENT)
 class QuorumTest {
-    /** Both seats go after a minute. The node itself has the second copy of a run, so it goes only once the dead one has. */
+    /** Both replicas go after a minute. The node itself has the second copy of a run, so it goes only once the dead one has. */
     @ParameterizedTest
     @ValueSource(ints = {5, 120})
     void aLiveVoterIsNotRemovedWhileThatWouldLeaveNoMajority(int waitS) {
@@ -69,7 +69,7 @@ class QuorumTest {
     }
 
     @Test
-    void aVoterThatMissedAChangeOfSeatsHelpsAfterAPowerCut() {
+    void aVoterThatMissedAChangeOfReplicasHelpsAfterAPowerCut() {
         Scene scene = idle(5);
         World world = scene.world;
         List<Server> followers = scene.followers();
@@ -106,8 +106,8 @@ class QuorumTest {
                 Periods.on(2, 2), Conditions.standard(nodes), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
         World world = simulation.world;
         while (world.servers.stream()
-                .flatMap(server -> server.disk.seats.values().stream())
-                .allMatch(seat -> seat.last() == null)) {
+                .flatMap(server -> server.disk.replicas.values().stream())
+                .allMatch(replica -> replica.last() == null)) {
             world.timeline.step();
         }
         world.servers.forEach(server -> world.kill(server, false));
@@ -129,9 +129,9 @@ class QuorumTest {
         scene.await("a leader", 30, () -> scene.term() > term);
     }
 
-    /** The leader is busy with another seat until it falls. The next has less time than makes a silent seat a dead one. */
+    /** The leader is busy with another replica until it falls. The next has less time than makes a silent replica a dead one. */
     @Test
-    void aDeadVoterThatWasRemovedLosesItsSeatUnderTheNextLeader() {
+    void aDeadVoterThatWasRemovedLosesItsReplicaUnderTheNextLeader() {
         Scene scene = idle(5);
         World world = scene.world;
         Server dead = scene.followers().getFirst();
@@ -146,12 +146,12 @@ class QuorumTest {
         world.pause(world.leader(), seconds(5));
         slow.logDelayNs = 0;
 
-        scene.await("the end of its seat", 40, () -> !scene.voters().contains(dead));
+        scene.await("the end of its replica", 40, () -> !scene.voters().contains(dead));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
-    void aLeaderThatMovesLeavesNoSeatAtItsOldAddress(int nodes) {
+    void aLeaderThatMovesLeavesNoReplicaAtItsOldAddress(int nodes) {
         Scene scene = idle(nodes);
         World world = scene.world;
         Server left = world.leader();
@@ -175,17 +175,17 @@ class QuorumTest {
         scene.restart(drained);
     }
 
-    /** Ratis lets no seat stand once its own log says that it is leaving. */
+    /** Ratis lets no replica stand once its own log says that it is leaving. */
     @Test
-    void aSeatThatAloneHasLoggedItsOwnLeavingDoesNotStopTheGroup() {
+    void aReplicaThatAloneHasLoggedItsOwnLeavingDoesNotStopTheGroup() {
         Scene scene = idle(2);
         World world = scene.world;
         Server leader = world.leader();
         Server leaving = scene.followers().getFirst();
         ModelDisk backup = leader.disk.copy();
         var _ = scene.simulation.client.ask(new Request.Remove(leaving.address), Reply.Done.class);
-        while (leaving.disk.seats.values().stream()
-                .noneMatch(seat -> seat.last().seating.isChanging())) {
+        while (leaving.disk.replicas.values().stream()
+                .noneMatch(replica -> replica.last().configuration.isChanging())) {
             world.timeline.step();
         }
 

@@ -42,7 +42,7 @@ class RecoveryCostTest {
     void aRunGoesOnSoonAfterACutThatTookAShardWithAllItsHolders() {
         var scene = new Scene(Periods.on(16, 3000), 64, SEED);
         scene.await("a commit", 60, () -> run(scene).committedEpoch() > 0);
-        List<Server> victims = run(scene).course().shards().stream()
+        List<Server> victims = run(scene).execution().shards().stream()
                 .map(shard -> serversOf(scene, node -> ownsOrHolds(node, shard)))
                 .filter(scene.spares()::containsAll)
                 .findFirst()
@@ -96,7 +96,8 @@ class RecoveryCostTest {
     }
 
     private static Server anOwner(Scene scene) {
-        List<Integer> owners = IntStream.of(run(scene).course().nodes()).boxed().toList();
+        List<Integer> owners =
+                IntStream.of(run(scene).execution().nodes()).boxed().toList();
         return scene.spares().stream()
                 .filter(serversOf(scene, node -> owners.contains(node.node()))::contains)
                 .findFirst()

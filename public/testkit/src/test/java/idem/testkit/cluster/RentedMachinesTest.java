@@ -33,14 +33,15 @@ class RentedMachinesTest {
     void aRunThatLosesEveryWorkerAndAZoneGoesOnFromItsFallback() {
         var scene = new Scene(Periods.on(14, 1200), Conditions.standard(14), FLEET, 1);
         World world = scene.world;
-        scene.await("a fallback", 90, () -> course(world).fallbacks().stream().anyMatch(Fallback::secured));
-        long fallbackMs = course(world).fallbacks().getFirst().ranMs();
-        scene.await("later commits", 30, () -> course(world).ranMs() > fallbackMs + 3000);
+        scene.await(
+                "a fallback", 90, () -> execution(world).fallbacks().stream().anyMatch(Fallback::secured));
+        long fallbackMs = execution(world).fallbacks().getFirst().ranMs();
+        scene.await("later commits", 30, () -> execution(world).ranMs() > fallbackMs + 3000);
         List<Long> rolledBackToMs = new ArrayList<>();
         world.history.observe(entry -> {
             if (entry.change instanceof Entry.Advance(long _, RunCommand.Reassign reassign)
                     && reassign.cause() == RunCommand.Cause.LOST_CHECKPOINT) {
-                rolledBackToMs.add(course(world).ranMs());
+                rolledBackToMs.add(execution(world).ranMs());
             }
         });
         assertThat(world.history.ledger().durableBlobs())
@@ -81,7 +82,7 @@ class RentedMachinesTest {
                         .orElseThrow()
                         .runs()
                         .getFirst()
-                        .holdup())
+                        .blockedReason())
                 .contains("add nodes");
         IntStream.range(0, 6).forEach(_ -> world.rent(true, ""));
         scene.finish();
@@ -103,7 +104,7 @@ class RentedMachinesTest {
         assertThat(scene.voters()).hasSize(5).doesNotContainAnyElementsOf(leaving);
         assertThat(scene.simulation.client.stopped()).isEmpty();
         scene.finish();
-        assertThat(course(world).recoveries()).isZero();
+        assertThat(execution(world).recoveries()).isZero();
         assertThat(world.history.ledger().roster().members())
                 .as("the servers alone")
                 .isEqualTo(6);
@@ -219,7 +220,7 @@ class RentedMachinesTest {
     }
 
     @Test
-    void seatsSpreadToZonesThatAreAddedLater() {
+    void replicasSpreadToZonesThatAreAddedLater() {
         var scene = new Scene(Periods.on(2, 20), Conditions.standard(5), new Fleet(5, 1), 1);
         World world = scene.world;
         List<Server> first = List.copyOf(world.servers);
@@ -238,7 +239,7 @@ class RentedMachinesTest {
     }
 
     @Test
-    void aSpareThatVanishesBeforeItHasTakenItsSeatHoldsUpNoOther() {
+    void aSpareThatVanishesBeforeItHasTakenItsReplicaHoldsUpNoOther() {
         var scene = new Scene(Periods.on(8, 600), 8, 1);
         World world = scene.world;
         List<Server> spares = scene.spares();
@@ -256,7 +257,7 @@ class RentedMachinesTest {
     }
 
     @Test
-    void fourServersInThreeZonesKeepOneSeatInEach() {
+    void fourServersInThreeZonesKeepOneReplicaInEach() {
         var scene = new Scene(Periods.on(2, 20), Conditions.standard(4), new Fleet(4, 3), 1);
 
         scene.finish();
@@ -269,7 +270,7 @@ class RentedMachinesTest {
         scene.await("the answer", 5, done::isDone);
     }
 
-    private static ExecutionState course(World world) {
-        return world.history.run().orElseThrow().course();
+    private static ExecutionState execution(World world) {
+        return world.history.run().orElseThrow().execution();
     }
 }

@@ -39,7 +39,7 @@ class RestartTest {
     private static List<Integer> disksByShard(World world) {
         Map<Integer, Integer> disksByNode = world.history.ledger().roster().disks().stream()
                 .collect(Collectors.toMap(NodeRecord::node, NodeRecord::disk));
-        return world.history.run().orElseThrow().course().shards().stream()
+        return world.history.run().orElseThrow().execution().shards().stream()
                 .map(shard -> disksByNode.getOrDefault(shard.owner().node(), -1))
                 .toList();
     }

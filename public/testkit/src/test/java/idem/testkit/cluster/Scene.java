@@ -66,16 +66,16 @@ final class Scene {
         check();
     }
 
-    /** Restarts a voter, and returns once it has a new seat in place of the old, or has reopened that. */
+    /** Restarts a voter, and returns once it has a new replica in place of the old, or has reopened that. */
     void restart(Server voter) {
-        Set<String> old = Set.copyOf(voter.disk.seats.keySet());
+        Set<String> old = Set.copyOf(voter.disk.replicas.keySet());
         world.kill(voter, true);
         world.boot(voter);
         LogPosition before = world.history.end();
         await(
                 "the restarted voter",
                 30,
-                () -> world.history.end().compareTo(before) > 0 && isSeatedAnew(voter, old, before.term()));
+                () -> world.history.end().compareTo(before) > 0 && hasNewReplica(voter, old, before.term()));
         pass(2);
     }
 
@@ -89,8 +89,8 @@ final class Scene {
     }
 
     List<Server> voters() {
-        return world.history.seats().stream()
-                .map(seat -> world.serverAt(seat.address()))
+        return world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
                 .toList();
     }
 
@@ -98,7 +98,7 @@ final class Scene {
         return voters().stream().filter(voter -> voter != world.leader()).toList();
     }
 
-    /** Lists the nodes without a seat, in a random order. */
+    /** Lists the nodes without a replica, in a random order. */
     List<Server> spares() {
         return world.dice.shuffled(world.others(voters()));
     }
@@ -107,11 +107,11 @@ final class Scene {
         return world.history.end().term();
     }
 
-    private boolean isSeatedAnew(Server voter, Set<String> old, long oldTerm) {
-        boolean replaced = voters().contains(voter) && Collections.disjoint(old, voter.disk.seats.keySet());
+    private boolean hasNewReplica(Server voter, Set<String> old, long oldTerm) {
+        boolean replaced = voters().contains(voter) && Collections.disjoint(old, voter.disk.replicas.keySet());
         return replaced
-                || voter.disk.seats.values().stream()
-                        .anyMatch(seat -> seat.log().term() > oldTerm);
+                || voter.disk.replicas.values().stream()
+                        .anyMatch(replica -> replica.log().term() > oldTerm);
     }
 
     private void check() {

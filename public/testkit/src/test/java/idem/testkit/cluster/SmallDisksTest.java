@@ -12,27 +12,27 @@ class SmallDisksTest {
     @Test
     void anEpochWhoseOwnLeavingsFillTheDisksIsAbandonedThoughSomeAreAway() {
         var scene = new Scene(Periods.on(8, 300), 8, 1);
-        scene.await("a commit", 60, () -> courseOf(scene).committed() > 0);
+        scene.await("a commit", 60, () -> executionOf(scene).committed() > 0);
         List<Server> away = scene.spares().subList(0, 2);
         away.forEach(spare -> scene.world.kill(spare, true));
         scene.world.servers.forEach(server -> server.disk.refusingLayers = true);
         scene.pass(8);
-        int open = courseOf(scene).checkpointEpoch();
-        var shelf = new RetentionClass.Checkpoint(
+        int open = executionOf(scene).checkpointEpoch();
+        var retentionClass = new RetentionClass.Checkpoint(
                 scene.world.history.ledger().running().getFirst().id(), open);
         for (Server server : scene.world.servers) {
-            server.disk.blobs.put(new ModelDisk.Copy("0".repeat(64), shelf), new byte[DISK_BYTES]);
+            server.disk.blobs.put(new ModelDisk.Copy("0".repeat(64), retentionClass), new byte[DISK_BYTES]);
             server.disk.mostLayerBytes = DISK_BYTES;
             server.disk.refusingLayers = false;
         }
 
-        scene.await("the next commit", 20, () -> courseOf(scene).committed() > open);
+        scene.await("the next commit", 20, () -> executionOf(scene).committed() > open);
 
         away.forEach(scene.world::boot);
         scene.finish();
     }
 
-    private static ExecutionState courseOf(Scene scene) {
-        return scene.world.history.run().orElseThrow().course();
+    private static ExecutionState executionOf(Scene scene) {
+        return scene.world.history.run().orElseThrow().execution();
     }
 }

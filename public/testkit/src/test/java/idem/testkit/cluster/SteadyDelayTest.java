@@ -74,7 +74,7 @@ class SteadyDelayTest {
 
     /** This is how a starved machine looks from outside. */
     @Test
-    void aDelayThatComesAndGoesDoesNotKeepRestartingTheSeats() {
+    void aDelayThatComesAndGoesDoesNotKeepRestartingTheReplicas() {
         var scene = new Scene(Periods.on(2, 2), 3, 1);
         scene.finish();
         long before = scene.world.coverage.of("servers started");

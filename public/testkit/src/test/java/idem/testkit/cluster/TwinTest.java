@@ -155,7 +155,7 @@ class TwinTest {
                     "it did not say so",
                     60 * Timeline.SECOND,
                     () -> simulation.client.cluster().orElseThrow().runs().stream()
-                            .anyMatch(run -> run.holdup().contains("--twin")));
+                            .anyMatch(run -> run.blockedReason().contains("--twin")));
             var _ = simulation.client.ask(new Request.Cancel(2), Reply.Done.class);
             simulation.await(
                     "it went on",
@@ -186,8 +186,8 @@ class TwinTest {
         world.history.observe(entry -> entry.ledger.runs().forEach(run -> {
             boolean isOnOtherSide = entry.ledger.roster().disks().stream()
                     .filter(node -> node.who().twin() != run.isTwin())
-                    .anyMatch(
-                            node -> IntStream.of(run.state().course().nodes()).anyMatch(owner -> owner == node.node()));
+                    .anyMatch(node ->
+                            IntStream.of(run.state().execution().nodes()).anyMatch(owner -> owner == node.node()));
             if (isOnOtherSide || (run.isTwin() && !run.state().results().isEmpty())) {
                 world.breach(Promise.P1)
                         .accept("run " + run.id() + " is on the other side's node, or is a twin with results");

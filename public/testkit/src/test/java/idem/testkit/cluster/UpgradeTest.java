@@ -27,7 +27,7 @@ class UpgradeTest {
         play(scene -> {
             List<Server> old = scene.spares();
             List<Server> upgraded = scene.voters();
-            // Together, so that they keep their seats.
+            // Together, so that they keep their replicas.
             restartOn(1, upgraded, scene);
             scene.await(
                     "a leader of the new build",
@@ -69,7 +69,7 @@ class UpgradeTest {
             scene.world.partition(upgraded, Scene.seconds(200));
             scene.pass(195);
 
-            assertThat(holdup(scene)).contains("waits for a node of its build, build-0");
+            assertThat(blockedReason(scene)).contains("waits for a node of its build, build-0");
             scene.finish();
             assertThat(run(scene).origin().earlierBuilds()).isEmpty();
         });
@@ -157,8 +157,8 @@ class UpgradeTest {
         return scene.world.history.ledger().run(1).orElseThrow();
     }
 
-    private static String holdup(Scene scene) {
-        return scene.simulation.client.cluster().orElseThrow().runs().getFirst().holdup();
+    private static String blockedReason(Scene scene) {
+        return scene.simulation.client.cluster().orElseThrow().runs().getFirst().blockedReason();
     }
 
     private static boolean hosts(Server server) {
@@ -167,7 +167,7 @@ class UpgradeTest {
 
     private static Stream<RetentionClass.Checkpoint> checkpointsOn(Server server) {
         return server.disk.blobs.keySet().stream()
-                .map(ModelDisk.Copy::shelf)
+                .map(ModelDisk.Copy::retentionClass)
                 .filter(RetentionClass.Checkpoint.class::isInstance)
                 .map(RetentionClass.Checkpoint.class::cast);
     }

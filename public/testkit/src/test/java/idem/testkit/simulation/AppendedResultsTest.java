@@ -70,7 +70,7 @@ class AppendedResultsTest {
         Script script = script(Noise.of(1, 3_000, CHUNK_BYTES));
         script.runUntil(() -> !script.state().openChunks().isEmpty());
         Set<String> first = script.state().openChunks().keySet();
-        int epoch = script.state().course().epoch();
+        int epoch = script.state().execution().epoch();
         script.runUntil(() -> script.state().committedEpoch() > epoch);
         var _ = Objects.requireNonNull(script.cluster.log.leader()).propose(new RunCommand.BeginFallback());
         for (Machine machine : script.cluster.machines) {
@@ -97,7 +97,7 @@ class AppendedResultsTest {
 
         script.runUntil(() -> {
             if (script.state().openChunks().size() > pieces / 2) {
-                checkpointBytes.add(script.state().course().shards().stream()
+                checkpointBytes.add(script.state().execution().shards().stream()
                         .flatMap(shard -> shard.checkpoint().stream())
                         .mapToLong(Layer::lengthBytes)
                         .sum());

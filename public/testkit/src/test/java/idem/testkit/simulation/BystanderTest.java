@@ -44,7 +44,7 @@ public class BystanderTest {
 
     public static String replay(int trace) {
         var script = new Script(Workload.sized(Onlooker.class, "trace=" + trace), 7, 3).withoutCheckpoints();
-        script.runUntil(() -> script.state().course().hasBegun());
+        script.runUntil(() -> script.state().execution().hasBegun());
         // The source tells of its number after about 150 ms, and must be killed before it publishes, at about 1.5 s.
         pass(script, trace == Trace.IN_ITS_MAIL.ordinal() ? 100 * MS : 300 * MS);
         Machine slow = script.machineOf("slow");

@@ -52,7 +52,7 @@ public final class Chronicles implements Program {
         return Future.of(new Entry(text, sources));
     }
 
-    private record Keeper(int id, Desk desk, Scribe next, Publisher results, List<Future<Entry>> shelf)
+    private record Keeper(int id, Desk desk, Scribe next, Publisher results, List<Future<Entry>> retentionClass)
             implements Scribe {
         @Override
         public void carryOn(int turn, long seed, Future<Entry> last, Future<Entry> old) {
@@ -65,10 +65,10 @@ public final class Chronicles implements Program {
             if ((dice & 12) != 0) {
                 dice += newest.get().text()[0];
             }
-            shelf.add(old != null && (dice & 16) == 0 ? old : newest);
+            retentionClass.add(old != null && (dice & 16) == 0 ? old : newest);
             Future<Entry> found = null;
             if ((dice & 96) != 0) {
-                found = shelf.remove(Math.floorMod(dice >>> 10, shelf.size()));
+                found = retentionClass.remove(Math.floorMod(dice >>> 10, retentionClass.size()));
                 for (long left = dice >>> 60; left > 0 && !found.get().sources().isEmpty(); left--) {
                     dice += found.get().text()[0];
                     found = found.get().sources().getLast();

@@ -30,7 +30,7 @@ class DiskUseTest {
         }
         assertThat(peakBytes)
                 .isBetween(Storage.COPIES * STATE_BYTES, Storage.COPIES * (STATE_BYTES + 3 * CHANGING_BYTES));
-        assertThat(script.state().course().shards())
+        assertThat(script.state().execution().shards())
                 .as("what never changes was never stored again")
                 .allMatch(shard -> shard.checkpoint().getFirst().epoch() < EPOCHS / 4);
     }
@@ -41,7 +41,7 @@ class DiskUseTest {
         Cluster cluster = script.cluster;
         for (int fault = 0; fault < 2 * MACHINES; fault++) {
             awaitCommit();
-            int open = script.state().course().epoch();
+            int open = script.state().execution().epoch();
             script.runUntil(() -> cluster.machines.stream()
                     .flatMap(machine -> machine.disk.contents().keySet().stream())
                     .anyMatch(copy -> copy.epoch() >= open && copy.epoch() != Disk.DURABLE));
@@ -78,7 +78,7 @@ class DiskUseTest {
         awaitCommit();
         long committed = script.state().committedEpoch();
         for (int abandoned = 0; abandoned < EPOCHS; abandoned++) {
-            int open = script.state().course().epoch();
+            int open = script.state().execution().epoch();
             script.runUntil(() -> script.cluster.machines.stream()
                             .flatMap(machine -> machine.disk.contents().keySet().stream())
                             .filter(copy -> copy.epoch() == open)
@@ -86,7 +86,7 @@ class DiskUseTest {
                     >= WORKERS);
             peakBytes = Math.max(peakBytes, checkpointBytes());
             var _ = script.cluster.log.leader().propose(new RunCommand.Reassign(open, List.of()));
-            script.runUntil(() -> script.state().course().epoch() > open);
+            script.runUntil(() -> script.state().execution().epoch() > open);
         }
         assertThat(script.state().committedEpoch()).isEqualTo(committed);
         assertThat(peakBytes).isLessThan(Storage.COPIES * 2 * STATE_BYTES);

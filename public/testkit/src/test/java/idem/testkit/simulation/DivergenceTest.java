@@ -178,7 +178,7 @@ public class DivergenceTest {
         Script script = slowly(Fickle.class, 3);
         script.runUntilSaved(1);
         var _ = Objects.requireNonNull(script.cluster.log.leader()).propose(new RunCommand.BeginFallback());
-        script.runUntil(() -> script.state().course().nextFallback().isPresent());
+        script.runUntil(() -> script.state().execution().nextFallback().isPresent());
 
         script.cluster.storage.destroyCheckpoints();
         script.restart(script.machineOf("source"));
@@ -212,7 +212,7 @@ public class DivergenceTest {
 
         script.cluster.slandered.add(script.machineOf("source").node);
         Hooks.skew = 1;
-        script.runUntil(() -> script.state().course().carriedFrom() != 0);
+        script.runUntil(() -> script.state().execution().carriedFrom() != 0);
         script.runUntil(() -> script.state().committedEpoch() > 0);
         script.restart(script.machineOf("reader"));
         return endingOf(script);

@@ -18,11 +18,11 @@ class EndingTest {
                 Workload.sized(Stencil.class, "width=5", "height=4", "steps=20", "report_every=20"),
                 new Conditions(20, 20, settings, MS / 500, MS / 50, 20 * MS, 700 * MS, SECOND, 0, 0));
         script.runUntilSaved(1);
-        int[] owners = script.state().course().nodes();
+        int[] owners = script.state().execution().nodes();
 
-        script.runUntil(() -> script.state().course().ended());
+        script.runUntil(() -> script.state().execution().ended());
 
-        assertThat(script.state().course().nodes()).isEqualTo(owners);
+        assertThat(script.state().execution().nodes()).isEqualTo(owners);
         assertThat(script.finish().violations()).isEmpty();
     }
 }

@@ -21,7 +21,7 @@ class FlowControlTest {
         for (int crash = 0; crash < calm - 1; crash++) {
             long committed = script.state().committedEpoch();
             script.runUntil(() -> script.state().committedEpoch() > committed
-                    && script.state().course().slackWords() > 0);
+                    && script.state().execution().slackWords() > 0);
             script.restart(script.machineOf("loader"));
         }
 

@@ -25,11 +25,11 @@ class GatheringTest {
     }
 
     static long owners(Script script) {
-        return owners(script.state().course());
+        return owners(script.state().execution());
     }
 
-    static long owners(ExecutionState course) {
-        return course.shards().stream()
+    static long owners(ExecutionState execution) {
+        return execution.shards().stream()
                 .map(shard -> shard.owner().node())
                 .distinct()
                 .count();
@@ -127,7 +127,7 @@ class GatheringTest {
         runUntilGathered(script);
         RunHost host = script.cluster.nodes.get(script.state().ownerOf(0)).host;
         script.runUntil(() -> host.counters().get("shards")
-                == script.state().course().shards().size());
+                == script.state().execution().shards().size());
         return script;
     }
 

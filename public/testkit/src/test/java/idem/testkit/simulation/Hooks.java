@@ -49,7 +49,7 @@ public final class Hooks {
         List<String> methods = StackWalker.getInstance()
                 .walk(frames ->
                         frames.map(StackWalker.StackFrame::getMethodName).toList());
-        if (methods.contains("glance")) {
+        if (methods.contains("objectSummary")) {
             throw new OutOfMemoryError("simulated");
         }
     }

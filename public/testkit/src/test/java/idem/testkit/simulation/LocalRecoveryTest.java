@@ -64,7 +64,7 @@ class LocalRecoveryTest {
     private List<String> breaches(Cause cause) {
         int heir = placed.ownerOf(2);
         var recovery = new RunCommand.Reassign(
-                placed.course().epoch(),
+                placed.execution().epoch(),
                 List.of(new RunCommand.Move(0, heir, Cause.LOST_NODE), new RunCommand.Move(1, heir, cause)));
         List<String> breaches = new ArrayList<>();
         new LocalRecovery(cluster).committed(placed, recovery, placed.apply(recovery), breaches::add);

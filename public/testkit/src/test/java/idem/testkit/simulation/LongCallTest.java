@@ -25,14 +25,14 @@ class LongCallTest {
             .withoutCheckpoints();
 
     private int saved = -1;
-    private Optional<BlockedReason> holdup = Optional.empty();
+    private Optional<BlockedReason> blockedReason = Optional.empty();
 
     @Test
     void resultsAreSavedIfItHasHadNothingFromTheLostShard() {
         killDuringTheCall("idler");
 
         assertThat(saved).as(SAVED).isPositive();
-        assertThat(holdup).isEmpty();
+        assertThat(blockedReason).isEmpty();
     }
 
     @Test
@@ -40,7 +40,7 @@ class LongCallTest {
         killDuringTheCall("caller");
 
         assertThat(saved).as(SAVED).isZero();
-        assertThat(holdup).map(BlockedReason::lack).contains(BlockedReason.Lack.AGREEMENT);
+        assertThat(blockedReason).map(BlockedReason::lack).contains(BlockedReason.Lack.AGREEMENT);
     }
 
     @Test
@@ -64,7 +64,8 @@ class LongCallTest {
                 int before = script.state().results().size();
                 pass(30 * SECOND);
                 saved = script.state().results().size() - before;
-                holdup = Objects.requireNonNull(script.cluster.log.leader()).holdup();
+                blockedReason =
+                        Objects.requireNonNull(script.cluster.log.leader()).blockedReason();
                 script.cluster.lost = _ -> false;
             }
         };

@@ -58,10 +58,10 @@ class MishapsTest {
     /** The heap can end while frames are being saved. */
     @Test
     void framesThatAnEarlierRunLeftAreForgotten() {
-        assertPassesAfter(strand -> {
-            strand.suspend();
-            strand.beginFrame("Dead;method$resumed;Dead.java", 0);
-            strand.saveWord(7);
+        assertPassesAfter(context -> {
+            context.suspend();
+            context.beginFrame("Dead;method$resumed;Dead.java", 0);
+            context.saveWord(7);
         });
     }
 

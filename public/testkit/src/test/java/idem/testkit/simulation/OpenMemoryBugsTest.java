@@ -231,7 +231,7 @@ class OpenMemoryBugsTest {
     @Test
     void oneLargeObjectIsNotDealtOutAgainForTheSakeOfEmptyShards() {
         var script = new Script(Workload.sized(Floods.OfTasks.class), 3, 9);
-        script.runUntil(() -> script.state().course().hasBegun());
+        script.runUntil(() -> script.state().execution().hasBegun());
         script.cluster.crash(script.machineOf("source"));
         script.runUntil(() -> script.state().recoveries() > 0);
         pass(script, 100 * MS);

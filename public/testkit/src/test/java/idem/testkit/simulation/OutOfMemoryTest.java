@@ -28,14 +28,14 @@ class OutOfMemoryTest {
                     8, 40, new HostSettings(1, 8 << 20, Script.TUNING), MS / 500, MS / 50, 20 * MS, MS, SECOND, 0, 0));
 
     /** Shards that were dealt out are seldom on the same node as the next. */
-    static boolean hasNeighboursTogether(ExecutionState course) {
-        return course.committed() > 0
-                && 2 * neighboursTogether(course) > course.shards().size();
+    static boolean hasNeighboursTogether(ExecutionState execution) {
+        return execution.committed() > 0
+                && 2 * neighboursTogether(execution) > execution.shards().size();
     }
 
-    private static long neighboursTogether(ExecutionState course) {
+    private static long neighboursTogether(ExecutionState execution) {
         List<Integer> nodes =
-                course.shards().stream().map(shard -> shard.owner().node()).toList();
+                execution.shards().stream().map(shard -> shard.owner().node()).toList();
         return IntStream.range(1, nodes.size())
                 .filter(shard -> nodes.get(shard).equals(nodes.get(shard - 1)))
                 .count();
@@ -43,7 +43,7 @@ class OutOfMemoryTest {
 
     @BeforeEach
     void gather() {
-        script.runUntil(() -> hasNeighboursTogether(course()));
+        script.runUntil(() -> hasNeighboursTogether(execution()));
         runUntilCommitted();
     }
 
@@ -57,12 +57,12 @@ class OutOfMemoryTest {
             script.runUntil(() -> script.cluster.log.leader() != null && !old.equals(script.cluster.log.leader()));
             old.node.resume();
             runUntilCommitted();
-            assertThat(hasNeighboursTogether(course())).isTrue();
+            assertThat(hasNeighboursTogether(execution())).isTrue();
         }
         int filled = fillAndAwaitDeal();
         List<Owner> dealt = owners();
         assertThat(dealt).as("the node that was filled serves again").anyMatch(owner -> owner.node() == filled);
-        assertThat(neighboursTogether(course())).isLessThan(8);
+        assertThat(neighboursTogether(execution())).isLessThan(8);
 
         script.runUntilSaved(script.state().results().size() + 10);
         assertThat(owners()).isEqualTo(dealt);
@@ -132,7 +132,7 @@ class OutOfMemoryTest {
     void itSurvivesFillingANodeAfterTheLeaderHasRestarted() {
         GatheringTest.restartLeader(script);
         runUntilCommitted();
-        script.runUntil(() -> hasNeighboursTogether(course()));
+        script.runUntil(() -> hasNeighboursTogether(execution()));
         runUntilCommitted();
         var _ = fillAndAwaitDeal();
         assertFinishes();
@@ -194,15 +194,15 @@ class OutOfMemoryTest {
 
     /** The second commit shows that the hosts have heard of the first. */
     private void runUntilCommitted() {
-        int epoch = course().epoch();
+        int epoch = execution().epoch();
         script.runUntil(() -> script.state().committedEpoch() > epoch + 1);
     }
 
     private List<Owner> owners() {
-        return course().shards().stream().map(ShardRecord::owner).toList();
+        return execution().shards().stream().map(ShardRecord::owner).toList();
     }
 
-    private ExecutionState course() {
-        return script.state().course();
+    private ExecutionState execution() {
+        return script.state().execution();
     }
 }

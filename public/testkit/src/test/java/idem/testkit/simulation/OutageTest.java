@@ -26,7 +26,7 @@ class OutageTest {
     @BeforeEach
     void commitSomeWork() {
         script.runUntilSaved(3);
-        long epoch = script.state().course().epoch();
+        long epoch = script.state().execution().epoch();
         script.runUntil(() -> script.state().committedEpoch() >= epoch);
     }
 
@@ -35,8 +35,8 @@ class OutageTest {
     void aCheckpointWhoseHoldersAreAwayIsWaitedFor(int seconds) {
         List<Machine> away = crashAnOwnerAndItsHolders();
         pass(seconds);
-        assertThat(holdup()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
-        assertThat(holdup().orElseThrow().disks())
+        assertThat(blockedReason()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
+        assertThat(blockedReason().orElseThrow().disks())
                 .isNotEmpty()
                 .isSubsetOf(away.stream().map(machine -> machine.disk.id).toList());
         away.forEach(script.cluster::boot);
@@ -62,8 +62,8 @@ class OutageTest {
             GatheringTest.fill(script, script.state().ownerOf(0));
         }
         pass(300);
-        assertThat(holdup()).map(BlockedReason::lack).contains(BlockedReason.Lack.ROOM);
-        assertThat(holdup().orElseThrow().disks()).hasSameSizeAs(away);
+        assertThat(blockedReason()).map(BlockedReason::lack).contains(BlockedReason.Lack.ROOM);
+        assertThat(blockedReason().orElseThrow().disks()).hasSameSizeAs(away);
         script.cluster.slandered.clear();
 
         GatheringTest.assertFinishes(script);
@@ -82,7 +82,7 @@ class OutageTest {
 
     /** Takes the shard whose newest layer needs no voter to go. */
     private Optional<List<Machine>> ownerAndHoldersApartFromVoters() {
-        return script.state().course().shards().stream()
+        return script.state().execution().shards().stream()
                 .map(this::ownerAndHoldersOf)
                 .filter(machines ->
                         machines.stream().allMatch(machine -> machine.index >= script.cluster.log.voters.size()))
@@ -104,8 +104,8 @@ class OutageTest {
                 .toList();
     }
 
-    private Optional<BlockedReason> holdup() {
-        return Objects.requireNonNull(script.cluster.log.leader()).holdup();
+    private Optional<BlockedReason> blockedReason() {
+        return Objects.requireNonNull(script.cluster.log.leader()).blockedReason();
     }
 
     private void pass(int seconds) {

@@ -94,7 +94,7 @@ public class PartialCommitTest {
         script.runUntil(() -> script.state().committedEpoch() > 0);
 
         assertThat(script.state().recoveries()).isEqualTo(12);
-        return script.state().course();
+        return script.state().execution();
     }
 
     public static List<String> ofRequests() {
@@ -122,7 +122,7 @@ public class PartialCommitTest {
     private static List<String> violationsOf(Workload workload) {
         var script = new Script(workload, MACHINES, 2 * MACHINES);
         for (int loss = 0; loss < LOSSES && script.reachesCallForCheckpoints(); loss++) {
-            ExecutionState called = script.state().course();
+            ExecutionState called = script.state().execution();
             // Each loss finds the checkpoints at a later stage.
             pass(script, loss);
             script.restart(script.cluster.nodes.get(

@@ -127,7 +127,7 @@ class PlantedBugsTest {
     @Test
     void aLongMethodThatWaitsForAWorkerAfterEverySlice() throws Exception {
         Patch givesWay =
-                Patch.result("idem/engine/scheduling/ShardScheduler$Seat", "areWanted", new InsnNode(Opcodes.ICONST_1));
+                Patch.result("idem/engine/scheduling/ShardScheduler$Slot", "areWanted", new InsnNode(Opcodes.ICONST_1));
         List<String> violations = PatchedIdem.run(List.of(givesWay), "loopAtTheSlowestPace");
         assertThat(violations).singleElement().asString().contains("the run is stuck");
     }

@@ -74,7 +74,7 @@ class RareSchedulesTest {
         for (long seed = SKIPPED; seed <= SKIPPED + SCHEDULES; seed++) {
             var simulation = new Simulation(ring, conditions.apply(new Dice(seed)), seed);
             Cluster cluster = simulation.cluster;
-            assertThat(simulation.runUntil(() -> isOnOneNode(cluster.log.state().course())))
+            assertThat(simulation.runUntil(() -> isOnOneNode(cluster.log.state().execution())))
                     .as("seed " + seed + " gathers")
                     .isTrue();
             Node only = cluster.nodes.get(cluster.log.state().ownerOf(0));
@@ -120,13 +120,13 @@ class RareSchedulesTest {
                 faultGapNs);
     }
 
-    private static boolean isOnOneNode(ExecutionState course) {
-        return course.committed() > 0 && GatheringTest.owners(course) == 1;
+    private static boolean isOnOneNode(ExecutionState execution) {
+        return execution.committed() > 0 && GatheringTest.owners(execution) == 1;
     }
 
     /** Survivors are large, and come before the image of their epoch. Only batches come after it. */
-    private static boolean hasBatchesApart(ExecutionState course) {
-        return course.shards().stream().anyMatch(shard -> {
+    private static boolean hasBatchesApart(ExecutionState execution) {
+        return execution.shards().stream().anyMatch(shard -> {
             List<Layer> layers = shard.checkpoint().reversed();
             return layers.size() > 1
                     && layers.get(0).epoch() == layers.get(1).epoch()
@@ -155,9 +155,9 @@ class RareSchedulesTest {
         long moves = 0;
         ControlLog log = simulation.cluster.log;
         for (boolean running = true; running; ) {
-            ExecutionState before = log.state().course();
-            running = simulation.runUntil(() -> log.state().course().epoch() != before.epoch());
-            boolean moved = running && log.state().course().committed() == before.committed();
+            ExecutionState before = log.state().execution();
+            running = simulation.runUntil(() -> log.state().execution().epoch() != before.epoch());
+            boolean moved = running && log.state().execution().committed() == before.committed();
             moves += moved && rare.test(before) ? 1 : 0;
         }
         assertThat(simulation.finish().violations()).as("seed " + seed).isEmpty();

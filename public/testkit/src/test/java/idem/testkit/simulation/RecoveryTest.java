@@ -29,7 +29,7 @@ class RecoveryTest {
         long lost = victim.node.host.counters().get("shards");
         script.cluster.crash(victim);
         script.runUntil(() -> script.state().recoveries() == 1);
-        assertThat(script.state().course().rollbacks()).isEqualTo(lost);
+        assertThat(script.state().execution().rollbacks()).isEqualTo(lost);
 
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.count("shards_started")).isEqualTo(started);

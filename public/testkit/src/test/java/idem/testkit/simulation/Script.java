@@ -60,7 +60,7 @@ final class Script {
             }
             return false;
         };
-        return reaches(() -> calledEpoch.get() == state().course().epoch());
+        return reaches(() -> calledEpoch.get() == state().execution().epoch());
     }
 
     void runUntilSaved(int results) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class SharedNodeTest {
     private static final long LIMIT_BYTES = 8 << 20;
 
-    private final UncommittedBudget backlogs = new UncommittedBudget();
+    private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
 
     @Test
     void runsThatCannotCommitHaveOneLimitBetweenThem() {
@@ -60,7 +60,7 @@ class SharedNodeTest {
         var script = new Script(
                 Workload.sized(Printer.class), new Conditions(3, 1, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
         script.runUntilSaved(1);
-        script.machineOf("printer").node.host.join(backlogs);
+        script.machineOf("printer").node.host.join(uncommittedBudget);
         return script;
     }
 

@@ -27,7 +27,7 @@ class ShelterTest {
         }
 
         assertThat(peakBytes).as("bytes on the fullest node").isLessThan(heapBytes);
-        assertThat(holdup(script)).map(BlockedReason::lack).contains(BlockedReason.Lack.ROOM);
+        assertThat(blockedReason(script)).map(BlockedReason::lack).contains(BlockedReason.Lack.ROOM);
         script.cluster.slandered.clear();
         GatheringTest.assertFinishes(script);
     }
@@ -40,7 +40,7 @@ class ShelterTest {
 
         suspectAllButTheVoters(script);
         script.runUntil(() -> script.state().recoveries() > 0);
-        int epoch = script.state().course().epoch();
+        int epoch = script.state().execution().epoch();
         script.runUntil(() -> script.state().committedEpoch() >= epoch);
 
         assertThat(Footprint.bytesOnFullestNode(script.cluster)).isGreaterThan(heapBytes / 2);
@@ -61,8 +61,8 @@ class ShelterTest {
                 .forEach(machine -> script.cluster.slandered.add(machine.node));
     }
 
-    private static Optional<BlockedReason> holdup(Script script) {
-        return Objects.requireNonNull(script.cluster.log.leader()).holdup();
+    private static Optional<BlockedReason> blockedReason(Script script) {
+        return Objects.requireNonNull(script.cluster.log.leader()).blockedReason();
     }
 
     private static void pass(Script script, long durationNs) {

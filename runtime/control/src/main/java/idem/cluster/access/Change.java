@@ -58,7 +58,7 @@ public record Change(
                         + issued.role().word() + ")";
             case Request.Revoke revoke -> "revoke certificate " + revoke.serial();
             case Request.Join _,
-                    Request.Seated _,
+                    Request.HoldsReplica _,
                     Request.Leave _,
                     Request.UpdateIndex _,
                     Request.Restore _,

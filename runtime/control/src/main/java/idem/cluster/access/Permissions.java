@@ -39,7 +39,7 @@ public final class Permissions {
 
     static Role neededFor(Request request) {
         return switch (request) {
-            case Request.WhoLeads asked -> asked.seated() == null ? Role.READER : Role.NODE;
+            case Request.WhoLeads asked -> asked.voting() == null ? Role.READER : Role.NODE;
             case Request.WhyNoLeader _,
                     Request.Status _,
                     Request.Watch _,
@@ -66,7 +66,7 @@ public final class Permissions {
             case Request.Allowance _,
                     Request.Inventory _,
                     Request.ReadBack _,
-                    Request.EnterEra _,
+                    Request.EnterGeneration _,
                     Request.FoundGroup _,
                     Request.Unanswered _,
                     Request.AddTombstones _,
@@ -76,11 +76,11 @@ public final class Permissions {
                     Request.EndRecovery _ -> Role.NODE;
             case Request.Raft _,
                     Request.Survey _,
-                    Request.TakeSeat _,
+                    Request.TakeReplica _,
                     Request.Announce _,
                     Request.Identify _,
                     Request.Join _,
-                    Request.Seated _,
+                    Request.HoldsReplica _,
                     Request.Leave _,
                     Request.SyncIndex _,
                     Request.UpdateIndex _,
@@ -99,7 +99,9 @@ public final class Permissions {
             case BlobRequest.Read _, BlobRequest.Verify _ -> Role.READER;
             // A disk does not check a checkpoint against its hash, and a label makes a blob a result.
             case BlobRequest.Write write ->
-                write.shelf() instanceof RetentionClass.Durable && write.label() == null ? Role.SUBMITTER : Role.NODE;
+                write.retentionClass() instanceof RetentionClass.Durable && write.label() == null
+                        ? Role.SUBMITTER
+                        : Role.NODE;
             case BlobRequest.Hold _, BlobRequest.Replicate _ -> Role.SUBMITTER;
             case BlobRequest.Relay _,
                     BlobRequest.ReplicateLayer _,
@@ -162,7 +164,7 @@ public final class Permissions {
                 && state.equals(RunState.submitted(
                                 state.plan(),
                                 state.packs(),
-                                state.course().shards().size())
+                                state.execution().shards().size())
                         .along(state.line())
                         .withInput(state.input())
                         .withWiringInput(state.wiringInput()));

@@ -10,13 +10,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a leader step down once most seats have stopped backing it, or it has stopped sending to one.
+ * Makes a leader step down once most replicas have stopped backing it, or it has stopped sending to one.
  *
  * <p>Ratis looks for the first only when it has been idle for a whole timeout, which a leader that is sent proposals never
- * is. Plain Raft would elect another without it. But restarted seats refuse its term, and elect no log shorter than its.
+ * is. Plain Raft would elect another without it. But restarted replicas refuse its term, and elect no log shorter than its.
  *
  * <p>The second it never mends. A sender dies of any unexpected exception, as when the log is trimmed while it reads, and
- * is replaced only if its seat already votes. With no sender left to wait for, Ratis takes a new seat to have caught up.
+ * is replaced only if its replica already votes. With no sender left to wait for, Ratis takes a new replica to have caught up.
  */
 final class CheckQuorum {
     private static final Duration RENEW_AFTER = Duration.ofMillis(500);
@@ -34,7 +34,7 @@ final class CheckQuorum {
         renewedNs = loop.nanoTime();
     }
 
-    /** Completes within the time that a call between seats may take. */
+    /** Completes within the time that a call between replicas may take. */
     CompletableFuture<?> renewOrResign(Replica voter) {
         if (!isOlderThan(RENEW_AFTER)) {
             return CompletableFuture.completedFuture(null);
@@ -57,7 +57,7 @@ final class CheckQuorum {
         if (!neglected.isEmpty()) {
             LOG.warn(
                     "{} has stopped sending its log to {}, so it steps down",
-                    voter.seat().address(),
+                    voter.replica().address(),
                     neglected);
         }
         renewedNs = loop.nanoTime();

@@ -3,7 +3,7 @@ package idem.cluster.consensus;
 import java.time.Duration;
 
 /**
- * Watches whether the timeouts that a seat's server was started with still suit the network's delay. Starting it again takes
+ * Watches whether the timeouts that a replica's server was started with still suit the network's delay. Starting it again takes
  * it out of the elections for a while, and a starved machine looks like a delay that comes and goes. So only a lasting
  * difference counts, and timeouts grow much sooner than they shrink.
  */

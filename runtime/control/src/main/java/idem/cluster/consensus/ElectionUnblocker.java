@@ -19,23 +19,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the two states in which enough seats are open, and Raft still elects nobody.
+ * Ends the two states in which enough replicas are open, and Raft still elects nobody.
  *
- * <p>A leader may fall in a change of seats, and leave the longest log on one that is leaving or not yet in. That can't
+ * <p>A leader may fall in a change of replicas, and leave the longest log on one that is leaving or not yet in. That can't
  * win, and votes for no shorter log, so it sends its own to the others.
  *
- * <p>One of two voters may have moved. Its seat opens only at its old address, and the other can commit no change without
- * it, so that one logs a new seat in its place.
+ * <p>One of two voters may have moved. Its replica opens only at its old address, and the other can commit no change without
+ * it, so that one logs a new replica in its place.
  */
 final class ElectionUnblocker {
-    private record Offer(VoterId seat, LogPosition after) {}
+    private record Offer(VoterId replica, LogPosition after) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(ElectionUnblocker.class);
 
     private final Calls calls;
     private final Loop loop;
     private final Executor io;
-    /** A try that failed is repeated with the same seat, or the moved node would get one more at each survey. */
+    /** A try that failed is repeated with the same replica, or the moved node would get one more at each survey. */
     private volatile @Nullable Offer offer;
 
     ElectionUnblocker(Calls calls, Loop loop, Executor io) {
@@ -49,11 +49,11 @@ final class ElectionUnblocker {
         List<CompletableFuture<?>> steps = new ArrayList<>();
         if (!survey.isContradicted() && !voter.isElected()) {
             // A change to a pair of which one is silent could never be finished, so it had better be forgotten.
-            VoterConfiguration seating = voter.seating();
-            boolean whole = !seating.leavesAPair(voter.seat())
-                    || seating.seats().stream().map(VoterId::address).noneMatch(survey.silent()::contains);
-            survey.behind(voter.seat()).forEach((seat, log) -> steps.add(relay(voter, seat, log, whole)));
-            if (survey.isMostAdvanced(voter.seat()) && survey.electorate().contains(voter.seat())) {
+            VoterConfiguration configuration = voter.configuration();
+            boolean whole = !configuration.leavesAPair(voter.replica())
+                    || configuration.replicas().stream().map(VoterId::address).noneMatch(survey.silent()::contains);
+            survey.behind(voter.replica()).forEach((replica, log) -> steps.add(relay(voter, replica, log, whole)));
+            if (survey.isMostAdvanced(voter.replica()) && survey.electorate().contains(voter.replica())) {
                 survey.movedFellow()
                         .ifPresent(moved ->
                                 survey.floor().ifPresent(floor -> steps.add(pair(voter, moved.address(), floor))));
@@ -75,18 +75,18 @@ final class ElectionUnblocker {
         long term = floor.term() + 1;
         Offer last = offer;
         VoterId fresh = last != null
-                        && last.seat().address().equals(node)
+                        && last.replica().address().equals(node)
                         && last.after().equals(floor.log())
-                ? last.seat()
+                ? last.replica()
                 : VoterId.create(term, node, loop.random());
         offer = new Offer(fresh, floor.log());
-        return calls.send(node, new Request.TakeSeat(fresh), Timeouts.SLOW_ANSWER)
+        return calls.send(node, new Request.TakeReplica(fresh), Timeouts.SLOW_ANSWER)
                 .thenCompose(taken -> Tasks.call(
                         () -> {
                             voter.pairWith(fresh, floor.log(), term);
                             LOG.info(
-                                    "{}: the other voter has moved to {}, and has a new seat there",
-                                    voter.seat().address(),
+                                    "{}: the other voter has moved to {}, and has a new replica there",
+                                    voter.replica().address(),
                                     node);
                             return taken;
                         },

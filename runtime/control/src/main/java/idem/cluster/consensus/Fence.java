@@ -7,16 +7,16 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a seat may say to its peers. A seat that was made in this process may say anything. One that was found
+ * Decides what a replica may say to its peers. A replica that was made in this process may say anything. One that was found
  * on disk may have forgotten votes and entries, so it is silent until a survey or a {@link CachedHardState} gives it a floor: a term and a log
  * position that are at least as high as anything it could have promised.
  */
 public final class Fence {
     /**
-     * Covers all that a seat has promised.
+     * Covers all that a replica has promised.
      *
-     * @param term the seat takes no part in this term or an earlier one, since it may have voted in them already
-     * @param log the seat helps to elect nobody whose log ends before this, itself included
+     * @param term the replica takes no part in this term or an earlier one, since it may have voted in them already
+     * @param log the replica helps to elect nobody whose log ends before this, itself included
      */
     public record Floor(long term, LogPosition log) {
         Floor max(Floor other) {
@@ -24,7 +24,7 @@ public final class Fence {
         }
     }
 
-    /** Keeps a floor for the seat's next process. */
+    /** Keeps a floor for the replica's next process. */
     interface Keeper {
         void keep(Floor floor) throws IOException;
     }
@@ -65,7 +65,7 @@ public final class Fence {
                 : new Floor(Math.min(old.term(), surveyed.term()), LogPosition.min(old.log(), surveyed.log()));
     }
 
-    /** Takes over from the seat's last server in this process. The disk must still hold all that that one promised. */
+    /** Takes over from the replica's last server in this process. The disk must still hold all that that one promised. */
     void inherit(Fence earlier) {
         Floor old = earlier.floor;
         if (old != null) {
@@ -73,7 +73,7 @@ public final class Fence {
         }
     }
 
-    /** Must be called before the seat's vote in a term, or its copy of a log, can be counted by anyone, itself included. */
+    /** Must be called before the replica's vote in a term, or its copy of a log, can be counted by anyone, itself included. */
     public void promise(long term, LogPosition log) throws IOException {
         Floor now = floor;
         if (now != null) {
@@ -87,7 +87,7 @@ public final class Fence {
         return now != null && (preVote || term > now.term()) && log.compareTo(now.log()) >= 0;
     }
 
-    /** Says whether a seat with this log may be elected in some term. */
+    /** Says whether a replica with this log may be elected in some term. */
     public boolean admitsLog(LogPosition log) {
         return admitsCandidate(0, log, true);
     }
@@ -105,7 +105,7 @@ public final class Fence {
         return now != null && term > now.term();
     }
 
-    /** Says whether a seat with this log has forgotten nothing. A leader that the fence admitted has then written to it. */
+    /** Says whether a replica with this log has forgotten nothing. A leader that the fence admitted has then written to it. */
     public boolean isCurrent(LogPosition log) {
         Floor now = floor;
         return now != null && (now.equals(NONE) || log.term() > now.term());

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the nodes of a leaderless group have said about their disks, and whether that is enough to reopen a closed seat.
+ * What the nodes of a leaderless group have said about their disks, and whether that is enough to reopen a closed replica.
  *
- * <p>A majority of the seats hold each committed entry. If every seat's node answers, and fewer than that have a stale disk,
- * then one of the answers shows the entry. If the seats that held it have since left the group, a mark shows that instead.
+ * <p>A majority of the replicas hold each committed entry. If every replica's node answers, and fewer than that have a stale disk,
+ * then one of the answers shows the entry. If the replicas that held it have since left the group, a mark shows that instead.
  */
 final class HandshakeReplies {
     private static final VoterReport NOTHING =
@@ -28,7 +28,7 @@ final class HandshakeReplies {
     private final Address self;
     private final @Nullable Address partner;
     private final Map<Address, NodeReport> answers = new LinkedHashMap<>();
-    /** A seat that answers from another address than its own may be a copy, and so is not that seat. */
+    /** A replica that answers from another address than its own may be a copy, and so is not that replica. */
     private final Map<VoterId, NodeReport.Held> reports = new LinkedHashMap<>();
 
     private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
@@ -49,7 +49,7 @@ final class HandshakeReplies {
             boolean foreign = isSuperseded(at) || hasParted(at);
             marks.put(at, foreign ? LogPosition.EMPTY : report.committed());
             if (!foreign) {
-                report.seats().forEach(held -> reports.put(new VoterId(held.id(), at), held));
+                report.replicas().forEach(held -> reports.put(new VoterId(held.id(), at), held));
             }
         });
     }
@@ -59,17 +59,17 @@ final class HandshakeReplies {
         claims.put(node, committed);
     }
 
-    /** Lists the seats that count, which are those named by the most advanced log so far. */
+    /** Lists the replicas that count, which are those named by the most advanced log so far. */
     List<VoterId> electorate() {
-        return mostAdvanced().seating().all();
+        return mostAdvanced().configuration().all();
     }
 
     /** Returns a floor if the answers suffice. */
     Optional<Fence.Floor> floor() {
-        VoterConfiguration seating = mostAdvanced().seating();
+        VoterConfiguration configuration = mostAdvanced().configuration();
         if (isContradicted()
-                || !covers(whereFound(seating.seats()))
-                || (seating.isChanging() && !covers(seating.outgoing()))) {
+                || !covers(whereFound(configuration.replicas()))
+                || (configuration.isChanging() && !covers(configuration.outgoing()))) {
             return Optional.empty();
         }
         long term = reports.values().stream()
@@ -84,43 +84,44 @@ final class HandshakeReplies {
         return awaitsPartner() || isSuperseded(self) || !ahead().isEmpty();
     }
 
-    /** Lists the seats that a log is to be sent to, if it is the most advanced and its holder can't be elected for it. */
+    /** Lists the replicas that a log is to be sent to, if it is the most advanced and its holder can't be elected for it. */
     Map<VoterId, LogPosition> behind(VoterId holder) {
         VoterReport best = mostAdvanced();
-        List<VoterId> seats = best.seating().seats();
+        List<VoterId> replicas = best.configuration().replicas();
         Map<VoterId, LogPosition> behind = new LinkedHashMap<>();
         if (isMostAdvanced(holder)
-                && !(seats.contains(holder) && best.seating().established().contains(holder))) {
-            reports.forEach((seat, held) -> {
-                if (seats.contains(seat) && held.report().log().isBefore(best.log())) {
-                    behind.put(seat, held.report().log());
+                && !(replicas.contains(holder)
+                        && best.configuration().established().contains(holder))) {
+            reports.forEach((replica, held) -> {
+                if (replicas.contains(replica) && held.report().log().isBefore(best.log())) {
+                    behind.put(replica, held.report().log());
                 }
             });
         }
         return behind;
     }
 
-    boolean isMostAdvanced(VoterId seat) {
-        NodeReport.Held held = reports.get(seat);
+    boolean isMostAdvanced(VoterId replica) {
+        NodeReport.Held held = reports.get(replica);
         return held != null && held.report().log().equals(mostAdvanced().log());
     }
 
     /**
-     * Finds one seat of a pair at a new address, if the old one is silent. Every entry is on both seats, so
+     * Finds one replica of a pair at a new address, if the old one is silent. Every entry is on both replicas, so
      * even a copy may speak for it: if that is old, it is the one stale disk that a pair bears.
      */
     Optional<VoterId> movedFellow() {
-        VoterConfiguration seating = mostAdvanced().seating();
-        List<VoterId> silent = seating.seats().stream()
-                .filter(seat -> !marks.containsKey(seat.address()))
+        VoterConfiguration configuration = mostAdvanced().configuration();
+        List<VoterId> silent = configuration.replicas().stream()
+                .filter(replica -> !marks.containsKey(replica.address()))
                 .toList();
-        if (seating.isChanging() || seating.seats().size() != 2 || silent.size() != 1) {
+        if (configuration.isChanging() || configuration.replicas().size() != 2 || silent.size() != 1) {
             return Optional.empty();
         }
         return reports.keySet().stream()
-                .filter(seat -> seat.id().equals(silent.getFirst().id()))
-                .filter(seat -> seating.seats().stream()
-                        .noneMatch(named -> named.address().equals(seat.address())))
+                .filter(replica -> replica.id().equals(silent.getFirst().id()))
+                .filter(replica -> configuration.replicas().stream()
+                        .noneMatch(named -> named.address().equals(replica.address())))
                 .findFirst();
     }
 
@@ -133,7 +134,7 @@ final class HandshakeReplies {
         return !showsHistory()
                 && ahead().isEmpty()
                 && electorate().stream()
-                        .allMatch(seat -> reports.containsKey(seat) || !marks.containsKey(seat.address()));
+                        .allMatch(replica -> reports.containsKey(replica) || !marks.containsKey(replica.address()));
     }
 
     List<Address> answered() {
@@ -182,53 +183,54 @@ final class HandshakeReplies {
                 && Objects.requireNonNull(answers.get(node)).hasPartedFrom(Objects.requireNonNull(answers.get(self)));
     }
 
-    private List<VoterId> whereFound(List<VoterId> seats) {
+    private List<VoterId> whereFound(List<VoterId> replicas) {
         Optional<VoterId> moved = movedFellow();
-        return seats.stream()
-                .map(seat -> moved.filter(found -> found.id().equals(seat.id())).orElse(seat))
+        return replicas.stream()
+                .map(replica ->
+                        moved.filter(found -> found.id().equals(replica.id())).orElse(replica))
                 .toList();
     }
 
     /** A disk from when its node voted alone can't tell whether the group has grown since. */
     private boolean awaitsPartner() {
-        List<VoterId> seats = mostAdvanced().seating().seats();
+        List<VoterId> replicas = mostAdvanced().configuration().replicas();
         return partner != null
                 && !marks.containsKey(partner)
-                && seats.size() == 1
-                && seats.getFirst().address().equals(self);
+                && replicas.size() == 1
+                && replicas.getFirst().address().equals(self);
     }
 
     /**
-     * An incoming seat counts, since the leader may have ended the change and committed with it alone. One that is only being
+     * An incoming replica counts, since the leader may have ended the change and committed with it alone. One that is only being
      * filled does not.
      */
     private LogPosition floorLog() {
         List<VoterId> voters = whereFound(electorate());
         return reports.entrySet().stream()
-                .filter(seat ->
-                        voters.contains(seat.getKey()) || seat.getValue().elected())
-                .map(seat -> seat.getValue().report().log())
+                .filter(replica ->
+                        voters.contains(replica.getKey()) || replica.getValue().elected())
+                .map(replica -> replica.getValue().report().log())
                 .reduce(LogPosition.EMPTY, LogPosition::max);
     }
 
-    private boolean covers(List<VoterId> seats) {
+    private boolean covers(List<VoterId> replicas) {
         List<NodeReport.Held> heard =
-                seats.stream().map(reports::get).filter(Objects::nonNull).toList();
+                replicas.stream().map(reports::get).filter(Objects::nonNull).toList();
         if (!showsHistory()) {
             // A history begins only if every founder says that it has none.
-            return !seats.isEmpty()
-                    && heard.stream().filter(held -> !held.remade()).count() == seats.size();
+            return !replicas.isEmpty()
+                    && heard.stream().filter(held -> !held.remade()).count() == replicas.size();
         }
         long current = heard.stream().filter(held -> held.report().current()).count();
         long witnesses = heard.stream().filter(HandshakeReplies::isWitness).count();
-        int minority = (seats.size() - 1) / 2;
-        boolean nobodyLeftToAsk = seats.stream().allMatch(seat -> marks.containsKey(seat.address()));
-        // Half of an even group is in every majority. As many seats of an odd one elect a leader without help.
-        return (nobodyLeftToAsk && witnesses > minority) || (current > minority && seats.size() % 2 == 0);
+        int minority = (replicas.size() - 1) / 2;
+        boolean nobodyLeftToAsk = replicas.stream().allMatch(replica -> marks.containsKey(replica.address()));
+        // Half of an even group is in every majority. As many replicas of an odd one elect a leader without help.
+        return (nobodyLeftToAsk && witnesses > minority) || (current > minority && replicas.size() % 2 == 0);
     }
 
     /**
-     * A seat that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
+     * A replica that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
      * disk that was formatted again, until it has taken part in a term.
      */
     private static boolean isWitness(NodeReport.Held held) {
@@ -242,7 +244,7 @@ final class HandshakeReplies {
     private VoterReport mostAdvanced() {
         return reports.values().stream()
                 .map(NodeReport.Held::report)
-                .filter(report -> !report.seating().all().isEmpty())
+                .filter(report -> !report.configuration().all().isEmpty())
                 .max(Comparator.comparing(VoterReport::log))
                 .orElse(NOTHING);
     }

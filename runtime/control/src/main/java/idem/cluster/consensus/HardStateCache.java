@@ -30,21 +30,21 @@ final class HardStateCache {
         mark.afterSync(this::nameFirstLeader);
     }
 
-    synchronized Optional<Fence.Floor> floorOf(String seat) {
-        return Optional.ofNullable(own.getOrDefault(seat, inherited.get(seat)));
+    synchronized Optional<Fence.Floor> floorOf(String replica) {
+        return Optional.ofNullable(own.getOrDefault(replica, inherited.get(replica)));
     }
 
-    /** Renews the lease, even if the seat had promised as much before. */
-    synchronized void promised(String seat, Fence.Floor floor) throws IOException {
-        own.merge(seat, floor, Fence.Floor::max);
+    /** Renews the lease, even if the replica had promised as much before. */
+    synchronized void promised(String replica, Fence.Floor floor) throws IOException {
+        own.merge(replica, floor, Fence.Floor::max);
         Map<String, Fence.Floor> floors = new TreeMap<>(inherited);
         floors.putAll(own);
         keep(new CachedHardState(floors, mark.synced().draw(), disk.uptimeNs()));
     }
 
-    synchronized void forget(String seat) {
-        inherited.remove(seat);
-        own.remove(seat);
+    synchronized void forget(String replica) {
+        inherited.remove(replica);
+        own.remove(replica);
     }
 
     /** A lease from before the disk's first mark would not count for the disk as it now is. This does not renew it. */

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seat on disk, and its server while it has one. What changes it blocks on the disk. */
+/** One replica on disk, and its server while it has one. What changes it blocks on the disk. */
 final class LocalVoter {
-    /** A seat that failed to load may only have been short of memory or space, so it is tried again. */
+    /** A replica that failed to load may only have been short of memory or space, so it is tried again. */
     private static final Duration RELOAD_GAP = Duration.ofSeconds(5);
 
     private static final Logger LOG = LoggerFactory.getLogger(LocalVoter.class);
 
-    private final VoterId seat;
+    private final VoterId replica;
     private final VoterDisk disk;
     private final HardStateCache lease;
     private final ClusterConfig config;
@@ -36,7 +36,7 @@ final class LocalVoter {
     private final DistinctLog log = new DistinctLog();
 
     private volatile @Nullable Replica voter;
-    /** What the disk holds of a seat that is given no server yet, since Ratis would elect it whatever its fence says. */
+    /** What the disk holds of a replica that is given no server yet, since Ratis would elect it whatever its fence says. */
     private volatile @Nullable VoterReport dormant;
 
     private volatile Fence fence;
@@ -51,14 +51,14 @@ final class LocalVoter {
     private boolean closed;
 
     LocalVoter(
-            VoterId seat,
+            VoterId replica,
             VoterDisk disk,
             HardStateCache lease,
             ClusterConfig config,
             Calls calls,
             Loop loop,
             Runnable onChange) {
-        this.seat = seat;
+        this.replica = replica;
         this.disk = disk;
         this.lease = lease;
         this.config = config;
@@ -69,7 +69,7 @@ final class LocalVoter {
     }
 
     String id() {
-        return seat.id();
+        return replica.id();
     }
 
     Optional<Replica> voter() {
@@ -89,18 +89,18 @@ final class LocalVoter {
         return retired;
     }
 
-    /** Returns the fence of the seat's present life, which ends when its server stops. */
+    /** Returns the fence of the replica's present life, which ends when its server stops. */
     Fence fence() {
         return fence;
     }
 
-    /** Says whether the seat has been loaded, and may have forgotten something. */
+    /** Says whether the replica has been loaded, and may have forgotten something. */
     boolean needsFloor() {
         return dormant != null
                 || voter().filter(open -> !open.report().current()).isPresent();
     }
 
-    /** Returns nothing if the seat counts as lost, and fails if it is too early to say. */
+    /** Returns nothing if the replica counts as lost, and fails if it is too early to say. */
     Optional<NodeReport.Held> report() throws IOException {
         VoterReport found = dormant;
         if (found != null) {
@@ -116,64 +116,68 @@ final class LocalVoter {
         } else if (unreadable) {
             return Optional.empty();
         }
-        throw new IOException("seat " + id() + " is not open yet");
+        throw new IOException("replica " + id() + " is not open yet");
     }
 
     void retire() {
         retired = true;
     }
 
-    /** Starts a seat that has never promised anything, and so needs no fence. Only a new group's has {@code first} seats. */
+    /** Starts a replica that has never promised anything, and so needs no fence. Only a new group's has {@code first} replicas. */
     synchronized void openNew(List<VoterId> first) throws IOException {
         if (closed) {
             throw new IOException("the node is stopping");
         }
         fence = newFence(Fence.NONE);
         try {
-            voter = disk.create(seat, first, fence, onChange);
+            voter = disk.create(replica, first, fence, onChange);
         } finally {
             fence = voter == null ? newFence(null) : fence;
         }
     }
 
-    /** Loads the seat if need be. */
+    /** Loads the replica if need be. */
     void reopen() {
         load();
         voter().filter(open -> open.report().current()).ifPresent(this::makeKnown);
     }
 
-    /** Takes the floor from a survey that began when the seat had the fence {@code surveyed}. */
+    /** Takes the floor from a survey that began when the replica had the fence {@code surveyed}. */
     synchronized void lower(Fence surveyed, Fence.Floor floor, List<VoterId> electorate) {
         VoterReport own = voter().map(Replica::report).orElse(dormant);
-        if (own == null || !fence.equals(surveyed) || isAwayFrom(own.seating().all()) || isAwayFrom(electorate)) {
+        if (own == null
+                || !fence.equals(surveyed)
+                || isAwayFrom(own.configuration().all())
+                || isAwayFrom(electorate)) {
             return;
         }
         // Nobody else can have led a group of one, so it has no term to sit out.
-        boolean alone = own.seating().all().equals(List.of(seat)) && !own.log().isBefore(floor.log());
+        boolean alone =
+                own.configuration().all().equals(List.of(replica)) && !own.log().isBefore(floor.log());
         fence.lowerTo(alone ? Fence.NONE : floor);
         load();
     }
 
-    /** Takes the floor that an earlier process left, if any. A seat that is elected unasked commits without raising that. */
+    /** Takes the floor that an earlier process left, if any. A replica that is elected unasked commits without raising that. */
     synchronized void recall(Fence surveyed, List<VoterId> electorate) {
         if (voter != null) {
             lease.floorOf(id()).ifPresent(floor -> lower(surveyed, floor, electorate));
         }
     }
 
-    /** Says whether the seat can never vote as it is: it can't be read, or voted alone and has proved to be behind. */
+    /** Says whether the replica can never vote as it is: it can't be read, or voted alone and has proved to be behind. */
     boolean isLost(Fence.Floor floor) {
         VoterReport found = dormant;
         return found != null ? found.log().isBefore(floor.log()) : unreadable && !lockedOut;
     }
 
-    /** Makes a lost seat again, empty and behind a floor. An empty disk is only the oldest of copies. */
+    /** Makes a lost replica again, empty and behind a floor. An empty disk is only the oldest of copies. */
     synchronized void remake(Fence.Floor floor) throws IOException {
         if (voter == null && !closed && !retired) {
             disk.remake(id());
             LOG.info(
-                    "{}: seat {} was lost, and is made again so that the others can elect a leader",
-                    seat.address(),
+                    "{}: replica {} was lost, and is made again so that the others can elect a leader",
+                    replica.address(),
                     id());
             promised = null;
             dormant = null;
@@ -188,7 +192,7 @@ final class LocalVoter {
     synchronized void closeIfStopped() {
         if (voter().filter(open -> !open.isAlive()).isPresent()) {
             voter().flatMap(Replica::diskFailure)
-                    .ifPresent(cause -> log.report(seat.address() + ": seat " + id()
+                    .ifPresent(cause -> log.report(replica.address() + ": replica " + id()
                             + " closes, since its disk can't be written; check that it has space: " + cause));
             stop();
         }
@@ -204,7 +208,10 @@ final class LocalVoter {
             timing = new ElectionTimeouts(open.allowance(), loop.nanoTime());
         }
         if (timing.isWrong(calls.allowance(), loop.nanoTime()) && !open.hasLeader()) {
-            LOG.info("{}: seat {} starts again, with timeouts that suit the network's delay", seat.address(), id());
+            LOG.info(
+                    "{}: replica {} starts again, with timeouts that suit the network's delay",
+                    replica.address(),
+                    id());
             stop();
             load();
         }
@@ -215,7 +222,7 @@ final class LocalVoter {
         stop();
     }
 
-    /** A seat that is current has nothing to ask, but one with an empty log may be waiting to hear whom to survey. */
+    /** A replica that is current has nothing to ask, but one with an empty log may be waiting to hear whom to survey. */
     private void makeKnown(Replica current) {
         if (introduced.isDone() && current.leadingTerm() < 0) {
             introduced = Quorum.wouldElect(current, calls);
@@ -223,8 +230,8 @@ final class LocalVoter {
     }
 
     /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
-    private boolean isAwayFrom(List<VoterId> seats) {
-        return seats.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(seat));
+    private boolean isAwayFrom(List<VoterId> replicas) {
+        return replicas.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(replica));
     }
 
     private Fence newFence(Fence.@Nullable Floor floor) {
@@ -235,18 +242,18 @@ final class LocalVoter {
         if (voter == null && !closed && (!unreadable || loop.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
             try {
                 VoterReport found = dormant != null ? dormant : read();
-                if (found.seating().electsUnasked(id()) && !fence.admitsLog(found.log())) {
+                if (found.configuration().electsUnasked(id()) && !fence.admitsLog(found.log())) {
                     dormant = found;
                 } else {
-                    voter = disk.open(seat, foundingSeats(), fence, onChange);
+                    voter = disk.open(replica, foundingReplicas(), fence, onChange);
                     dormant = null;
                 }
                 unreadable = false;
             } catch (IOException | RuntimeException e) {
                 if (!unreadable) {
                     LOG.warn(
-                            "{}: seat {} counts as lost until it can be opened: {}",
-                            seat.address(),
+                            "{}: replica {} counts as lost until it can be opened: {}",
+                            replica.address(),
                             id(),
                             e.toString());
                 }
@@ -261,7 +268,7 @@ final class LocalVoter {
 
     private VoterReport read() throws IOException {
         remade = disk.isRemade(id());
-        VoterReport found = disk.read(seat, foundingSeats());
+        VoterReport found = disk.read(replica, foundingReplicas());
         if (promised != null) {
             if (!promised.areKeptBy(found)) {
                 throw new IOException("its disk has lost what it had synced");
@@ -272,9 +279,9 @@ final class LocalVoter {
     }
 
     /** Once the log has been trimmed or lost, the first configuration must not stand in for a later one that was lost. */
-    private List<VoterId> foundingSeats() {
+    private List<VoterId> foundingReplicas() {
         List<VoterId> founders = VoterId.founding(config);
-        return founders.contains(seat) && !remade && !disk.isTrimmed(id()) ? founders : List.of();
+        return founders.contains(replica) && !remade && !disk.isTrimmed(id()) ? founders : List.of();
     }
 
     private void stop() {
@@ -289,7 +296,7 @@ final class LocalVoter {
                 open.close();
                 promised = open.promises();
             } catch (IOException e) {
-                LOG.warn("{}: seat {} did not close cleanly", seat.address(), id(), e);
+                LOG.warn("{}: replica {} did not close cleanly", replica.address(), id(), e);
             }
         }
     }

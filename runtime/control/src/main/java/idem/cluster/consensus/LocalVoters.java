@@ -33,17 +33,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The seats on one node's disk: usually none, often one, and two while a new one replaces the one that a restart closed.
- * A seat's folder is deleted only when a leader says that the group has let it go, and once the disk's mark says so too.
+ * The replicas on one node's disk: usually none, often one, and two while a new one replaces the one that a restart closed.
+ * A replica's folder is deleted only when a leader says that the group has let it go, and once the disk's mark says so too.
  */
 public final class LocalVoters implements AutoCloseable {
-    /** How long a node looks for a leader before it concludes that its closed seats are needed. */
+    /** How long a node looks for a leader before it concludes that its closed replicas are needed. */
     private static final Duration LEADERLESS = Duration.ofSeconds(1);
 
-    /** How long it goes without a leader before it makes a lost seat again, or says what it is waiting for. */
+    /** How long it goes without a leader before it makes a lost replica again, or says what it is waiting for. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-    /** The gap between the surveys of a node that has no closed seat. */
+    /** The gap between the surveys of a node that has no closed replica. */
     private static final Duration SLOW_ROUND = Duration.ofMillis(500);
 
     private static final Duration ROUND = Duration.ofMillis(40);
@@ -75,7 +75,7 @@ public final class LocalVoters implements AutoCloseable {
     private volatile boolean everLed;
     private volatile boolean closed;
 
-    /** @param onChange called, on any thread, when a ledger changes or a seat comes to lead */
+    /** @param onChange called, on any thread, when a ledger changes or a replica comes to lead */
     public LocalVoters(
             VoterDisk disk, ClusterConfig config, Address address, Calls calls, Loop loop, Runnable onChange) {
         this.disk = disk;
@@ -92,22 +92,22 @@ public final class LocalVoters implements AutoCloseable {
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
         ledAtNs = loop.nanoTime();
-        disk.found().forEach(id -> held.put(id, heldSeat(id)));
+        disk.found().forEach(id -> held.put(id, heldReplica(id)));
     }
 
     public void start() {
         held.values()
-                .forEach(seat ->
-                        disk.io().execute(() -> tend(seat, disk.isBlank(seat.id()), new CheckQuorum(calls, loop))));
+                .forEach(replica -> disk.io()
+                        .execute(() -> tend(replica, disk.isBlank(replica.id()), new CheckQuorum(calls, loop))));
     }
 
     public List<String> held() {
         return List.copyOf(held.keySet());
     }
 
-    /** Lists the other nodes that the seats name, as far as those have been loaded. */
+    /** Lists the other nodes that the replicas name, as far as those have been loaded. */
     public List<Address> fellows() {
-        return voters().flatMap(voter -> voter.seating().all().stream())
+        return voters().flatMap(voter -> voter.configuration().all().stream())
                 .map(VoterId::address)
                 .filter(node -> !node.equals(address))
                 .distinct()
@@ -128,15 +128,15 @@ public final class LocalVoters implements AutoCloseable {
         return noLeaderReporter.explanation();
     }
 
-    /** Returns the most that the timeouts of this node's seats allow for a delay, or for a starved machine. */
+    /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */
     public Duration allowance() {
         return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
     }
 
-    /** Lists the seats that would follow the leader of {@code term}. */
+    /** Lists the replicas that would follow the leader of {@code term}. */
     public List<String> serving(long term) {
         return voters().filter(voter -> voter.fence().admitsLeader(term))
-                .map(voter -> voter.seat().id())
+                .map(voter -> voter.replica().id())
                 .toList();
     }
 
@@ -144,15 +144,15 @@ public final class LocalVoters implements AutoCloseable {
         return voters().filter(voter -> voter.leadingTerm() >= 0).findAny();
     }
 
-    /** Says which seat can't be opened until this process has ended. */
+    /** Says which replica can't be opened until this process has ended. */
     public Optional<String> lostLock() {
         return held.values().stream()
                 .filter(LocalVoter::isLockedOut)
-                .map(seat -> "a server that failed has kept the lock of seat " + seat.id())
+                .map(replica -> "a server that failed has kept the lock of replica " + replica.id())
                 .findAny();
     }
 
-    /** Takes note that a leader is at work, and that it no longer needs some of this node's seats. */
+    /** Takes note that a leader is at work, and that it no longer needs some of this node's replicas. */
     public void heardFromLeader(List<String> retired, CommitWatermark committed) {
         mark.raise(committed);
         noLeaderReporter.end();
@@ -163,8 +163,8 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     /** Takes note of the mark of a node that is looking for the leader, and may be too newly started to answer a survey. */
-    public void heardOf(Address seated, LogPosition committed) {
-        handshake.heardOf(seated, committed);
+    public void heardOf(Address voting, LogPosition committed) {
+        handshake.heardOf(voting, committed);
     }
 
     /** Takes note that a node has failed. If it led, the voters stand for election in turn. */
@@ -180,24 +180,24 @@ public final class LocalVoters implements AutoCloseable {
             if (CommitWatermark.isLacking(mark.get().draw(), call.draws())) {
                 throw new IOException("the candidate lacks entries that " + address + " knows to be committed");
             }
-            Replica voter = Optional.ofNullable(held.get(call.seat()))
+            Replica voter = Optional.ofNullable(held.get(call.replica()))
                     .flatMap(LocalVoter::voter)
-                    .orElseThrow(() -> new IOException("seat " + call.seat() + " is not open at " + address));
+                    .orElseThrow(() -> new IOException("replica " + call.replica() + " is not open at " + address));
             return new Reply.Raft(voter.deliver(call));
         });
     }
 
     public CompletableFuture<Reply> survey(Request.Survey survey) {
-        String id = survey.seat();
+        String id = survey.replica();
         Optional.ofNullable(survey.asker()).map(VoterId::address).ifPresent(this::askedBy);
         return later(() -> {
-            LocalVoter seat = held.get(id);
-            if (seat == null || seat.isUnreadable()) {
+            LocalVoter replica = held.get(id);
+            if (replica == null || replica.isUnreadable()) {
                 return new Reply.Surveyed(null, mark.get());
             }
             return new Reply.Surveyed(
-                    seat.voter()
-                            .orElseThrow(() -> new IOException("seat " + id + " is not open yet"))
+                    replica.voter()
+                            .orElseThrow(() -> new IOException("replica " + id + " is not open yet"))
                             .report(),
                     mark.get());
         });
@@ -215,9 +215,9 @@ public final class LocalVoters implements AutoCloseable {
         return open(offered, List.of());
     }
 
-    /** Begins a group of one. Only one node is ever asked to in an era, but it may be asked again. */
+    /** Begins a group of one. Only one node is ever asked to in a generation, but it may be asked again. */
     public CompletableFuture<Reply> foundAlone() {
-        VoterId only = VoterId.firstOfEra(address);
+        VoterId only = VoterId.firstOfGeneration(address);
         return everLed ? CompletableFuture.completedFuture(new Reply.Done()) : open(only, List.of(only));
     }
 
@@ -230,27 +230,27 @@ public final class LocalVoters implements AutoCloseable {
 
     private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first) {
         return later(() -> {
-            LocalVoter seat = heldSeat(fresh.id());
-            if (held.putIfAbsent(fresh.id(), seat) == null) {
+            LocalVoter replica = heldReplica(fresh.id());
+            if (held.putIfAbsent(fresh.id(), replica) == null) {
                 try {
-                    seat.openNew(first);
+                    replica.openNew(first);
                 } finally {
-                    tend(seat, false, new CheckQuorum(calls, loop));
+                    tend(replica, false, new CheckQuorum(calls, loop));
                 }
             }
             return new Reply.Done();
         });
     }
 
-    /** Looks after one seat, a round at a time, for as long as the node has it. */
-    private void tend(LocalVoter seat, boolean founding, CheckQuorum checkQuorum) {
+    /** Looks after one replica, a round at a time, for as long as the node has it. */
+    private void tend(LocalVoter replica, boolean founding, CheckQuorum checkQuorum) {
         if (closed) {
             return;
         }
-        if (seat.isRetired()) {
-            var _ = later(() -> forget(seat)).whenComplete((_, failure) -> {
+        if (replica.isRetired()) {
+            var _ = later(() -> forget(replica)).whenComplete((_, failure) -> {
                 if (failure != null) {
-                    loop.after(SLOW_ROUND, () -> tend(seat, founding, checkQuorum));
+                    loop.after(SLOW_ROUND, () -> tend(replica, founding, checkQuorum));
                 }
             });
             return;
@@ -258,32 +258,36 @@ public final class LocalVoters implements AutoCloseable {
         long dueNs = loop.nanoTime() + ROUND.toNanos();
         var _ = loop.pause(ROUND)
                 .thenRun(() -> calls.woke(Duration.ofNanos(loop.nanoTime() - dueNs)))
-                .thenComposeAsync(_ -> review(seat, checkQuorum), disk.io())
-                .thenRunAsync(() -> reopenIfNeeded(seat, founding), disk.io())
+                .thenComposeAsync(_ -> review(replica, checkQuorum), disk.io())
+                .thenRunAsync(() -> reopenIfNeeded(replica, founding), disk.io())
                 .whenComplete((_, failure) -> {
                     if (failure != null && !closed) {
-                        LOG.warn("{}: could not look after seat {}, and will try again", address, seat.id(), failure);
+                        LOG.warn(
+                                "{}: could not look after replica {}, and will try again",
+                                address,
+                                replica.id(),
+                                failure);
                     }
-                    tend(seat, founding, checkQuorum);
+                    tend(replica, founding, checkQuorum);
                 });
     }
 
-    private CompletableFuture<?> review(LocalVoter seat, CheckQuorum checkQuorum) {
-        seat.closeIfStopped();
-        seat.voter().ifPresent(this::noteGrowth);
-        seat.restartIfMistimed();
-        return seat.voter()
+    private CompletableFuture<?> review(LocalVoter replica, CheckQuorum checkQuorum) {
+        replica.closeIfStopped();
+        replica.voter().ifPresent(this::noteGrowth);
+        replica.restartIfMistimed();
+        return replica.voter()
                 .<CompletableFuture<?>>map(checkQuorum::renewOrResign)
                 .orElse(CompletableFuture.completedFuture(null));
     }
 
     private void noteGrowth(Replica voter) {
-        List<Address> voters = voter.committedSeating().stream()
-                .flatMap(seating -> seating.seats().stream().map(VoterId::address))
+        List<Address> voters = voter.committedConfiguration().stream()
+                .flatMap(configuration -> configuration.replicas().stream().map(VoterId::address))
                 .toList();
         try {
-            // A seat that is being filled passes through the voters of the past.
-            if (voters.contains(address) && voter.seating().seats().contains(voter.seat())) {
+            // A replica that is being filled passes through the voters of the past.
+            if (voters.contains(address) && voter.configuration().replicas().contains(voter.replica())) {
                 mark.noteVoters(firstVoters, voters, voter.applied());
             }
         } catch (IOException e) {
@@ -292,98 +296,99 @@ public final class LocalVoters implements AutoCloseable {
         }
     }
 
-    private void reopenIfNeeded(LocalVoter seat, boolean founding) {
+    private void reopenIfNeeded(LocalVoter replica, boolean founding) {
         if ((founding && !everLed) || isLeaderlessFor(LEADERLESS)) {
-            seat.reopen();
-            surveyIfNeeded(seat.needsFloor());
+            replica.reopen();
+            surveyIfNeeded(replica.needsFloor());
         }
         reviewPairLink();
         disk.keepRoom();
     }
 
     private void reviewPairLink() {
-        pairLink.review(voters().map(Replica::seating).toList(), isLeaderlessFor(PATIENCE));
+        pairLink.review(voters().map(Replica::configuration).toList(), isLeaderlessFor(PATIENCE));
     }
 
     private boolean isLeaderlessFor(Duration time) {
         return loop.nanoTime() - ledAtNs > time.toNanos();
     }
 
-    /** A node that has lost its seat learns that it had one only from those who ask. */
+    /** A node that has lost its replica learns that it had one only from those who ask. */
     private void askedBy(Address node) {
         handshake.askedBy(node);
         surveyIfNeeded(false);
     }
 
-    /** Begins a survey unless one is under way. One that no closed seat is waiting for is followed by a rest. */
-    private void surveyIfNeeded(boolean forClosedSeat) {
-        if ((forClosedSeat || isLeaderlessFor(PATIENCE)) && !closed && surveying.compareAndSet(false, true)) {
+    /** Begins a survey unless one is under way. One that no closed replica is waiting for is followed by a rest. */
+    private void surveyIfNeeded(boolean forClosedReplica) {
+        if ((forClosedReplica || isLeaderlessFor(PATIENCE)) && !closed && surveying.compareAndSet(false, true)) {
             Map<LocalVoter, Fence> fences = new LinkedHashMap<>();
-            held.values().forEach(seat -> fences.put(seat, seat.fence()));
+            held.values().forEach(replica -> fences.put(replica, replica.fence()));
             var _ = Tasks.call(this::report, disk.io())
                     .thenCompose(own -> handshake.survey(own, disk.partner().orElse(null), isLeaderlessFor(PATIENCE)))
                     .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
-                            loop.after(forClosedSeat ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
+                            loop.after(forClosedReplica ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
         }
     }
 
-    /** The mark is read last, since it is raised before a seat is retired. */
+    /** The mark is read last, since it is raised before a replica is retired. */
     private NodeReport report() throws IOException {
-        List<NodeReport.Held> seats = new ArrayList<>();
-        for (LocalVoter seat : held.values()) {
-            if (!seat.isRetired()) {
-                seat.report().ifPresent(seats::add);
+        List<NodeReport.Held> replicas = new ArrayList<>();
+        for (LocalVoter replica : held.values()) {
+            if (!replica.isRetired()) {
+                replica.report().ifPresent(replicas::add);
             }
         }
         CommitWatermark now = mark.get();
-        return new NodeReport(seats, now, mark.position(), mark.drawsUpTo(now));
+        return new NodeReport(replicas, now, mark.position(), mark.drawsUpTo(now));
     }
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
         Optional<Fence.Floor> found = survey.floor();
-        found.ifPresent(floor -> fences.forEach((seat, fence) -> seat.lower(fence, floor, survey.electorate())));
+        found.ifPresent(floor -> fences.forEach((replica, fence) -> replica.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
         if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
-            fences.forEach((seat, fence) -> seat.recall(fence, survey.electorate()));
+            fences.forEach((replica, fence) -> replica.recall(fence, survey.electorate()));
         }
         if (!held.isEmpty()) {
             noLeaderReporter.review(survey, overdue);
         }
         if (found.isPresent() && overdue && survey.showsHistory()) {
             survey.electorate().stream()
-                    .filter(seat -> seat.address().equals(address))
-                    .forEach(seat -> remakeIfLost(seat.id(), found.get(), fences.keySet()));
+                    .filter(replica -> replica.address().equals(address))
+                    .forEach(replica -> remakeIfLost(replica.id(), found.get(), fences.keySet()));
         }
         return CompletableFuture.allOf(voters().filter(_ -> overdue)
                 .map(voter -> unblocker.resolve(voter, survey))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** A seat that was made or retired during the survey is not one that the survey counted as lost. */
+    /** A replica that was made or retired during the survey is not one that the survey counted as lost. */
     private void remakeIfLost(String id, Fence.Floor floor, Set<LocalVoter> surveyed) {
-        LocalVoter seat =
+        LocalVoter replica =
                 surveyed.stream().filter(old -> old.id().equals(id)).findAny().orElse(null);
         if (floor.log().isBefore(mark.position())) {
             return;
         }
-        if (seat == null) {
-            LocalVoter fresh = heldSeat(id);
+        if (replica == null) {
+            LocalVoter fresh = heldReplica(id);
             if (held.putIfAbsent(id, fresh) == null) {
                 remake(fresh, floor);
                 tend(fresh, false, new CheckQuorum(calls, loop));
             }
-        } else if (seat.isLost(floor)) {
-            remake(seat, floor);
+        } else if (replica.isLost(floor)) {
+            remake(replica, floor);
         }
     }
 
-    private void remake(LocalVoter seat, Fence.Floor floor) {
+    private void remake(LocalVoter replica, Fence.Floor floor) {
         try {
-            seat.remake(floor);
+            replica.remake(floor);
         } catch (IOException e) {
-            log.report(address + ": seat " + seat.id() + " is lost, and can't be made again; check the disk: " + e);
+            log.report(
+                    address + ": replica " + replica.id() + " is lost, and can't be made again; check the disk: " + e);
         }
     }
 
@@ -402,10 +407,10 @@ public final class LocalVoters implements AutoCloseable {
 
     /** A bid that failed would begin a term without a leader, and leave the next to Raft's own timeouts. */
     private void succeed(Replica voter, Leader failed) {
-        int turn = voter.seating().seats().stream()
-                .filter(seat -> !seat.address().equals(failed.address()))
+        int turn = voter.configuration().replicas().stream()
+                .filter(replica -> !replica.address().equals(failed.address()))
                 .toList()
-                .indexOf(voter.seat());
+                .indexOf(voter.replica());
         if (turn >= 0) {
             var _ = loop.pause(TURN.multipliedBy(turn))
                     .thenComposeAsync(_ -> Quorum.wouldElect(voter, calls), disk.io())
@@ -417,10 +422,10 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     public Stream<Replica> voters() {
-        return held.values().stream().flatMap(seat -> seat.voter().stream());
+        return held.values().stream().flatMap(replica -> replica.voter().stream());
     }
 
-    private LocalVoter heldSeat(String id) {
+    private LocalVoter heldReplica(String id) {
         return new LocalVoter(new VoterId(id, address), disk, lease, config, calls, loop, onChange);
     }
 

@@ -16,7 +16,7 @@ final class NoLeaderReporter {
     private final Address self;
     private final Duration patience;
     private final Loop loop;
-    /** A founder answers a moment before it has made its seat, and must not be taken at once for one that lost it. */
+    /** A founder answers a moment before it has made its replica, and must not be taken at once for one that lost it. */
     private long seemedNewNs;
 
     private @Nullable String explanation;

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds a third node to pass on the calls between two voters whose link is broken. A larger group has a majority without any
- * one link, but a pair could not even elect the leader that would give the third a seat. It is thread-safe.
+ * one link, but a pair could not even elect the leader that would give the third a replica. It is thread-safe.
  *
  * <p>Only the path changes. The third node may lose a call or hold it up, as any network may.
  */
@@ -42,14 +42,14 @@ final class PairLink {
         this.firstVoters = firstVoters;
         this.calls = calls;
         this.loop = loop;
-        raftRelays = calls.goBetweens();
+        raftRelays = calls.raftRelays();
     }
 
-    /** Takes the configurations of this node's seats. A detour lasts only while one has a pair, and the link stays broken. */
-    synchronized void review(List<VoterConfiguration> seatings, boolean leaderless) {
-        List<Address> now = seatings.stream()
-                .flatMap(seating -> Stream.of(seating.seats(), seating.outgoing()))
-                .map(seats -> seats.stream().map(VoterId::address).toList())
+    /** Takes the configurations of this node's replicas. A detour lasts only while one has a pair, and the link stays broken. */
+    synchronized void review(List<VoterConfiguration> configurations, boolean leaderless) {
+        List<Address> now = configurations.stream()
+                .flatMap(configuration -> Stream.of(configuration.replicas(), configuration.outgoing()))
+                .map(replicas -> replicas.stream().map(VoterId::address).toList())
                 .filter(nodes -> nodes.size() == 2 && nodes.contains(self))
                 .flatMap(List::stream)
                 .filter(node -> !node.equals(self))

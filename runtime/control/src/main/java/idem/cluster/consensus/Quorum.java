@@ -15,14 +15,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 
-/** Asks the other seats what they hold, to find whether a majority agree with this one. */
+/** Asks the other replicas what they hold, to find whether a majority agree with this one. */
 public final class Quorum {
-    private final VoterConfiguration seating;
+    private final VoterConfiguration configuration;
     private final Set<VoterId> agreed = new HashSet<>();
     private final CompletableFuture<Void> reached = new CompletableFuture<>();
 
-    private Quorum(VoterConfiguration seating) {
-        this.seating = seating;
+    private Quorum(VoterConfiguration configuration) {
+        this.configuration = configuration;
     }
 
     /**
@@ -33,70 +33,74 @@ public final class Quorum {
      * leader that has been cut off goes on answering them.
      */
     public static CompletableFuture<?> confirmsLeader(Replica leader, long term, Calls calls) {
-        return backs(leader, term, leader.seating(), calls);
+        return backs(leader, term, leader.configuration(), calls);
     }
 
     /**
      * Does as {@link #confirmsLeader} does, but counts no node that was told of entries which the ledger lacks. Histories that
-     * parted at a restore share their seats and terms, so Raft may elect a leader of one with the votes of the other.
+     * parted at a restore share their replicas and terms, so Raft may elect a leader of one with the votes of the other.
      */
     public static CompletableFuture<?> confirmsLedger(Replica leader, long term, Calls calls) {
         return leader.leadingTerm() == term
                 ? ask(
-                        leader.seat(),
-                        leader.seating(),
+                        leader.replica(),
+                        leader.configuration(),
                         calls,
                         (report, mark) -> report.term() <= term && mark.isIn(leader.ledger()))
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
-    /** Completes if a majority of some seats are up, and would follow the leader of {@code term}. */
-    public static CompletableFuture<?> backs(Replica leader, long term, VoterConfiguration seating, Calls calls) {
+    /** Completes if a majority of some replicas are up, and would follow the leader of {@code term}. */
+    public static CompletableFuture<?> backs(Replica leader, long term, VoterConfiguration configuration, Calls calls) {
         return leader.leadingTerm() == term
-                ? ask(leader.seat(), seating, calls, (report, _) -> report.term() <= term)
+                ? ask(leader.replica(), configuration, calls, (report, _) -> report.term() <= term)
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
-    /** Completes if a majority would elect a seat just now. */
+    /** Completes if a majority would elect a replica just now. */
     static CompletableFuture<?> wouldElect(Replica candidate, Calls calls) {
         VoterReport own = candidate.report();
         return ask(
-                candidate.seat(),
-                own.seating(),
+                candidate.replica(),
+                own.configuration(),
                 calls,
                 (report, _) -> report.term() <= own.term() && report.log().compareTo(own.log()) <= 0);
     }
 
     private static CompletableFuture<?> ask(
-            VoterId own, VoterConfiguration seating, Calls calls, BiPredicate<VoterReport, CommitWatermark> agrees) {
-        Quorum quorum = new Quorum(seating);
+            VoterId own,
+            VoterConfiguration configuration,
+            Calls calls,
+            BiPredicate<VoterReport, CommitWatermark> agrees) {
+        Quorum quorum = new Quorum(configuration);
         quorum.count(own);
-        CompletableFuture<?>[] answers = seating.all().stream()
-                .filter(seat -> !seat.equals(own))
-                .map(seat -> calls.send(seat.address(), new Request.Survey(seat.id(), own), Timeouts.ANSWER)
+        CompletableFuture<?>[] answers = configuration.all().stream()
+                .filter(replica -> !replica.equals(own))
+                .map(replica -> calls.send(replica.address(), new Request.Survey(replica.id(), own), Timeouts.ANSWER)
                         .thenAccept(reply -> {
                             if (reply instanceof Reply.Surveyed(VoterReport report, CommitWatermark mark)
                                     && report != null
                                     && report.current()
                                     && agrees.test(report, mark)) {
-                                quorum.count(seat);
+                                quorum.count(replica);
                             }
                         }))
                 .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(answers)
                 .whenComplete((_, _) -> quorum.reached.completeExceptionally(
-                        new IOException("too few voters agreed with seat " + own.id())));
+                        new IOException("too few voters agreed with replica " + own.id())));
         return quorum.reached;
     }
 
-    private synchronized void count(VoterId seat) {
-        agreed.add(seat);
-        if (hasMajorityOf(seating.seats()) && (!seating.isChanging() || hasMajorityOf(seating.outgoing()))) {
+    private synchronized void count(VoterId replica) {
+        agreed.add(replica);
+        if (hasMajorityOf(configuration.replicas())
+                && (!configuration.isChanging() || hasMajorityOf(configuration.outgoing()))) {
             reached.complete(null);
         }
     }
 
-    private boolean hasMajorityOf(List<VoterId> seats) {
-        return seats.stream().filter(agreed::contains).count() > seats.size() / 2;
+    private boolean hasMajorityOf(List<VoterId> replicas) {
+        return replicas.stream().filter(agreed::contains).count() > replicas.size() / 2;
     }
 }

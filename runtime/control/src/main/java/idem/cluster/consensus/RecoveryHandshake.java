@@ -19,10 +19,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Surveys the other nodes for one that has no leader, to find a floor for its seats' {@link Fence}s. It is thread-safe. */
+/** Surveys the other nodes for one that has no leader, to find a floor for its replicas' {@link Fence}s. It is thread-safe. */
 final class RecoveryHandshake {
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);
-    /** How long a node that has asked about this one's seats is asked in turn. */
+    /** How long a node that has asked about this one's replicas is asked in turn. */
     private static final Duration ACQUAINTANCE = Duration.ofSeconds(10);
 
     private final Address self;
@@ -59,8 +59,8 @@ final class RecoveryHandshake {
      */
     CompletableFuture<HandshakeReplies> survey(NodeReport own, @Nullable Address partner, boolean overdue) {
         var survey = new HandshakeReplies(self, own, partner);
-        Stream<Address> named = own.seats().stream()
-                .flatMap(held -> held.report().seating().all().stream())
+        Stream<Address> named = own.replicas().stream()
+                .flatMap(held -> held.report().configuration().all().stream())
                 .map(VoterId::address);
         List<Address> first = Stream.of(named, acquaintances().stream(), Stream.ofNullable(partner))
                 .flatMap(nodes -> nodes)

@@ -17,38 +17,38 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seat's running Raft server: Ratis on a real node, and a model of it in the simulator. It says nothing that its {@link
+ * One replica's running Raft server: Ratis on a real node, and a model of it in the simulator. It says nothing that its {@link
  * Fence} forbids. It is thread-safe.
  */
 public interface Replica extends AutoCloseable {
 
-    VoterId seat();
+    VoterId replica();
 
     Fence fence();
 
-    /** Returns what this seat has applied. It is up to date only on a leader, once a {@link Quorum} has confirmed it. */
+    /** Returns what this replica has applied. It is up to date only on a leader, once a {@link Quorum} has confirmed it. */
     Ledger ledger();
 
-    /** Returns the position of the last entry that this seat has applied. */
+    /** Returns the position of the last entry that this replica has applied. */
     LogPosition applied();
 
     /** Says whether it has won its term, even if it has yet to commit in it. */
     boolean isElected();
 
-    /** Returns the term in which this seat leads, having applied all that earlier leaders committed, or else -1. */
+    /** Returns the term in which this replica leads, having applied all that earlier leaders committed, or else -1. */
     long leadingTerm();
 
     /** Completes once the entry has been committed in {@code term} and applied here. If it fails, it still may be. */
     CompletableFuture<?> propose(long term, Entry entry);
 
-    /** Returns the latest configuration in this seat's log. */
-    VoterConfiguration seating();
+    /** Returns the latest configuration in this replica's log. */
+    VoterConfiguration configuration();
 
     /** Returns the configuration if it has been committed and applied, and no change is under way. */
-    Optional<VoterConfiguration> committedSeating();
+    Optional<VoterConfiguration> committedConfiguration();
 
-    /** Changes who votes, once any new seat is up to date. This seat must stay. */
-    CompletableFuture<?> reseat(long term, List<VoterId> seats);
+    /** Changes who votes, once any new replica is up to date. This replica must stay. */
+    CompletableFuture<?> reconfigure(long term, List<VoterId> replicas);
 
     /** With no heir, it only steps down. */
     CompletableFuture<?> handOver(@Nullable VoterId heir);
@@ -58,10 +58,10 @@ public interface Replica extends AutoCloseable {
     /** Returns the draws of the leaders in its whole log, committed or not, or none if it can't tell. It may block. */
     Set<Long> draws();
 
-    /** Returns the leader that this seat follows, if any. */
+    /** Returns the leader that this replica follows, if any. */
     Optional<Leader> followed();
 
-    /** Lists the seats to which this leader should be sending its log, and for which it has no sender. */
+    /** Lists the replicas to which this leader should be sending its log, and for which it has no sender. */
     List<VoterId> neglected();
 
     /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
@@ -84,7 +84,7 @@ public interface Replica extends AutoCloseable {
     byte[] deliver(Request.Raft call) throws IOException;
 
     /**
-     * Sends some of this seat's log to an open seat whose log ends earlier, at {@code theirs}. That is safe at any time, and
+     * Sends some of this replica's log to an open replica whose log ends earlier, at {@code theirs}. That is safe at any time, and
      * commits nothing. It may block.
      *
      * @param whole if not, it stops short of the latest configuration
@@ -92,7 +92,7 @@ public interface Replica extends AutoCloseable {
     void relay(VoterId to, LogPosition theirs, boolean whole) throws IOException;
 
     /**
-     * Logs, in a new term and with no leader, that another seat has taken the place of the second of a pair. This one is in
+     * Logs, in a new term and with no leader, that another replica has taken the place of the second of a pair. This one is in
      * every majority before and after, so the change needs no step between. It fails unless the log ends at {@code end}.
      */
     void pairWith(VoterId other, LogPosition end, long term) throws IOException;
@@ -100,7 +100,7 @@ public interface Replica extends AutoCloseable {
     /** Stands for election now, if it still follows that leader, instead of waiting for a timeout. It may block. */
     void succeed(Leader failed) throws IOException;
 
-    /** Blocks until the seat's files may be opened again. */
+    /** Blocks until the replica's files may be opened again. */
     @Override
     void close() throws IOException;
 }

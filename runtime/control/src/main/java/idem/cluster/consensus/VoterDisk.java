@@ -11,39 +11,39 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The files of a node's seats, and the way to start a server on them. All but {@link #io} may block. */
+/** The files of a node's replicas, and the way to start a server on them. All but {@link #io} may block. */
 public interface VoterDisk extends AutoCloseable {
     /** Returns where whatever blocks, here or in a {@link Replica}, is to be called. Tasks may run side by side. */
     Executor io();
 
-    /** Lists the seats that were there when the node started. */
+    /** Lists the replicas that were there when the node started. */
     List<String> found();
 
-    /** Says whether a seat has never been opened. */
+    /** Says whether a replica has never been opened. */
     boolean isBlank(String id);
 
-    /** Says whether a seat has dropped the start of its log. */
+    /** Says whether a replica has dropped the start of its log. */
     boolean isTrimmed(String id);
 
-    /** Says whether a seat was lost, and has been made again. */
+    /** Says whether a replica was lost, and has been made again. */
     boolean isRemade(String id);
 
-    /** Sets aside whatever is left of a seat, and makes it again, empty. */
+    /** Sets aside whatever is left of a replica, and makes it again, empty. */
     void remake(String id) throws IOException;
 
-    /** Says what a seat holds, as {@link #open} would find it. No server is left running, and nobody is elected. */
-    VoterReport read(VoterId seat, List<VoterId> first) throws IOException;
+    /** Says what a replica holds, as {@link #open} would find it. No server is left running, and nobody is elected. */
+    VoterReport read(VoterId replica, List<VoterId> first) throws IOException;
 
-    /** Makes a seat, and starts its server as {@link #open} does. */
-    Replica create(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException;
+    /** Makes a replica, and starts its server as {@link #open} does. */
+    Replica create(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException;
 
     /**
-     * Starts a seat's server. It fails if the seat is gone.
+     * Starts a replica's server. It fails if the replica is gone.
      *
-     * @param first the group's first configuration, if the seat is in it and has all of its log; otherwise empty
-     * @param onChange called, on any thread, when the ledger changes or the seat comes to lead
+     * @param first the group's first configuration, if the replica is in it and has all of its log; otherwise empty
+     * @param onChange called, on any thread, when the ledger changes or the replica comes to lead
      */
-    Replica open(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException;
+    Replica open(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException;
 
     /** Returns the mark that was last synced. */
     CommitWatermark mark();
@@ -56,7 +56,7 @@ public interface VoterDisk extends AutoCloseable {
     void keepDraws(Set<Long> draws) throws IOException;
 
     /**
-     * Names the node that was offered the second seat when this one last voted alone. That is kept apart from the node's
+     * Names the node that was offered the second replica when this one last voted alone. That is kept apart from the node's
      * data, so that it does not go back with them. It does not block.
      */
     Optional<Address> partner();
@@ -83,12 +83,12 @@ public interface VoterDisk extends AutoCloseable {
     /** Reads a clock that all of the machine's processes share, and that nobody sets. */
     long uptimeNs();
 
-    /** Is called regularly while the node has a seat, to keep room for its log. */
+    /** Is called regularly while the node has a replica, to keep room for its log. */
     void keepRoom();
 
     void delete(String id);
 
-    /** Hears that the node has no seat left. */
+    /** Hears that the node has no replica left. */
     void giveUpRoom();
 
     /** No file is changed afterwards, except by a server that is still open. */

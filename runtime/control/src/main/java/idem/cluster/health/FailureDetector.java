@@ -310,7 +310,7 @@ final class FailureDetector {
         }
     }
 
-    /** A voter that stood for election on its own word would unseat a healthy leader when it came back from a cut. All of them
+    /** A voter that stood for election on its own word would depose a healthy leader when it came back from a cut. All of them
      * hear the deciding word together, so their turns begin together.
      */
     private void succeedIfAgreed() {

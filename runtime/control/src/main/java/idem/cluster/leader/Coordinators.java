@@ -159,7 +159,7 @@ final class Coordinators {
     }
 
     /** Says which nodes a run is waiting for, and why, or is empty. */
-    String holdup(long run) {
+    String blockedReason(long run) {
         return holdups.getOrDefault(run, "");
     }
 
@@ -213,16 +213,16 @@ final class Coordinators {
                             pool.live(),
                             withVacancies(
                                     pool.suspected(),
-                                    run.state().course().mostOwners()
+                                    run.state().execution().mostOwners()
                                             - pool.live().size(),
                                     facts));
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
-                    Optional<BlockedReason> blocked = coordinator.holdup();
+                    Optional<BlockedReason> blocked = coordinator.blockedReason();
                     noteRoom(run.tag(), blocked);
                     progress.put(run.id(), coordinator.progress());
                     note(
                             run.id(),
-                            blocked.map(holdup -> describe(holdup, ledger.roster()))
+                            blocked.map(blockedReason -> describe(blockedReason, ledger.roster()))
                                     .or(() -> rejectedBlobs.explain(run.id(), ledger.roster()))
                                     .or(() -> unconfirmed)
                                     .orElse(""));
@@ -310,29 +310,29 @@ final class Coordinators {
                 .toList();
     }
 
-    private void note(long run, String holdup) {
-        if (!holdup.equals(holdups.put(run, holdup)) && !holdup.isEmpty()) {
-            LOG.warn("run {}: {}", run, holdup);
+    private void note(long run, String blockedReason) {
+        if (!blockedReason.equals(holdups.put(run, blockedReason)) && !blockedReason.isEmpty()) {
+            LOG.warn("run {}: {}", run, blockedReason);
         }
     }
 
-    private static String describe(BlockedReason holdup, Roster roster) {
-        int unnamed = holdup.disks().size() - MOST_NAMED;
-        String nodes = holdup.disks().stream()
+    private static String describe(BlockedReason blockedReason, Roster roster) {
+        int unnamed = blockedReason.disks().size() - MOST_NAMED;
+        String nodes = blockedReason.disks().stream()
                 .limit(MOST_NAMED)
                 // A submission that was sent again across a recovery may name a holder by its old number.
                 .flatMap(disk -> roster.disk(disk).stream())
                 .map(node -> node.address().toString())
                 .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
         String advice = "start them, or `idem cluster remove` those that are gone for good";
-        return switch (holdup.lack()) {
+        return switch (blockedReason.lack()) {
             case INITIAL_STATE ->
                 "it waits for its program or initial state, which may be on nodes that are out of reach"
-                        + (holdup.disks().isEmpty() ? "" : nodes)
+                        + (blockedReason.disks().isEmpty() ? "" : nodes)
                         + ", and will fail if no copy is left; " + advice;
             case CHECKPOINT ->
                 "it waits for a checkpoint on nodes that are out of reach"
-                        + (holdup.disks().isEmpty() ? "" : nodes)
+                        + (blockedReason.disks().isEmpty() ? "" : nodes)
                         + ", and will go back to an earlier one, or to its beginning, if that should be quicker; "
                         + advice;
             case ROOM ->
@@ -360,7 +360,7 @@ final class Coordinators {
     private void failIfOutcomeIsTooLarge(long run) {
         boolean ended = term.ledger()
                 .run(run)
-                .filter(record -> record.state().course().ended())
+                .filter(record -> record.state().execution().ended())
                 .isPresent();
         if (ended && starvations.merge(run, 1, Integer::sum) >= MOST_STARVATIONS) {
             var _ = advance(

@@ -25,9 +25,9 @@ final class CurrentPolicy {
         return of(term.ledger().roster());
     }
 
-    /** Both lists count while the seats change. They differ by one seat at most each way, so a majority of them all meets every majority of either. */
+    /** Both lists count while the replicas change. They differ by one replica at most each way, so a majority of them all meets every majority of either. */
     ReplicationPolicy of(Roster nextRoster) {
-        List<Address> nextVoters = term.voter().seating().all().stream()
+        List<Address> nextVoters = term.voter().configuration().all().stream()
                 .map(VoterId::address)
                 .distinct()
                 .toList();

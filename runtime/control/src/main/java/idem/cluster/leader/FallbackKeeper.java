@@ -56,7 +56,7 @@ final class FallbackKeeper {
         for (RunRecord run : ledger.running()) {
             // One that is never renewed would hold on to its layers for good.
             boolean wanted =
-                    now.needsFallbacks() || !run.state().course().fallbacks().isEmpty();
+                    now.needsFallbacks() || !run.state().execution().fallbacks().isEmpty();
             if (wanted && !committing.contains(run.id())) {
                 nextStep(run, ledger, now).ifPresent(step -> commit(run.id(), step));
             }
@@ -64,14 +64,14 @@ final class FallbackKeeper {
     }
 
     private Optional<RunCommand> nextStep(RunRecord run, Ledger ledger, ReplicationPolicy now) {
-        ExecutionState course = run.state().course();
-        if (course.fallbacks().isEmpty()) {
-            return beginIf(course.ranMs() >= LEAST_INTERVAL_MS);
+        ExecutionState execution = run.state().execution();
+        if (execution.fallbacks().isEmpty()) {
+            return beginIf(execution.ranMs() >= LEAST_INTERVAL_MS);
         }
-        Fallback latest = course.fallbacks().getLast();
+        Fallback latest = execution.fallbacks().getLast();
         long intervalMs = Math.max(
                 LEAST_INTERVAL_MS, latest.blobs().mapToLong(BlobRef::size).sum() / BYTES_PER_MS);
-        long ageMs = course.ranMs() - latest.ranMs();
+        long ageMs = execution.ranMs() - latest.ranMs();
         if (latest.secured()) {
             return beginIf(ageMs >= intervalMs);
         }

@@ -42,7 +42,7 @@ public final class Leadership implements BlobCatalogue {
     private final Term term;
 
     private final AwakeClock clock;
-    private final VoterReconfigurer seats;
+    private final VoterReconfigurer replicas;
     private final Health health;
     private final Registrar registrar;
     private final ReplicationCheck replicationCheck;
@@ -93,33 +93,42 @@ public final class Leadership implements BlobCatalogue {
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
-        this.policy = new CurrentPolicy(term, calls.era().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
+        this.policy = new CurrentPolicy(term, calls.generation().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
         this.moves = new MoveBatcher(term);
         this.confirmations = new SaveConfirmer(term, holders, policy);
-        this.seats = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
+        this.replicas = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
         this.health = membership.health();
 
-        this.registrar = new Registrar(term, calls, seats, membership::publish);
+        this.registrar = new Registrar(term, calls, replicas, membership::publish);
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
         this.queue = new RunQueue(term, clock, calls);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
-        var indexes = new VoterIndexes(seats, calls);
+        var indexes = new VoterIndexes(replicas, calls);
         var buildCalls = new BuildCalls(term, calls);
         this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
         this.missingTwins = new MissingTwins(term, buildCalls, replicationCheck);
         var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
-                term, clock, seats, indexes, queue, coordinators, rewirer, replicationCheck, confirmations, planCheck);
+                term,
+                clock,
+                replicas,
+                indexes,
+                queue,
+                coordinators,
+                rewirer,
+                replicationCheck,
+                confirmations,
+                planCheck);
         this.deletions = new DeletionHandler(term, indexes);
         this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
-        this.recovery = new RecoveryHandler(term, calls.era());
+        this.recovery = new RecoveryHandler(term, calls.generation());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
-        this.nodes = new NodeHandler(term, seats, audit, policy, layers);
+        this.nodes = new NodeHandler(term, replicas, audit, policy, layers);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
-        this.reaper = new NodeReaper(term, seats, audit);
+        this.reaper = new NodeReaper(term, replicas, audit);
         this.lateNodes = new LateNodeNotifier(self, calls);
     }
 
@@ -136,9 +145,9 @@ public final class Leadership implements BlobCatalogue {
     public void tick() {
         clock.advanceTo(term.loop().nanoTime());
         Ledger ledger = term.ledger();
-        seats.tick(ledger.roster());
+        replicas.tick(ledger.roster());
         registrar.tick(ledger);
-        coordinators.tick(ledger, seats.addresses(), clock.millis());
+        coordinators.tick(ledger, replicas.addresses(), clock.millis());
         confirmations.tick(ledger);
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
@@ -165,10 +174,10 @@ public final class Leadership implements BlobCatalogue {
         }
         return switch (request) {
             case Request.Join join -> registrar.join(join);
-            case Request.Seated report
+            case Request.HoldsReplica report
             when !report.mark().isIn(term.ledger()) ->
                 registrar.meetOtherHistory(report.node(), report.mark(), Set.of());
-            case Request.Seated report -> CompletableFuture.completedFuture(seats.hear(report));
+            case Request.HoldsReplica report -> CompletableFuture.completedFuture(replicas.hear(report));
             case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> dispatch(submit)));
             case Request.GiveUp failed -> {
                 replicationCheck.giveUp(failed.hashes());
@@ -203,7 +212,7 @@ public final class Leadership implements BlobCatalogue {
 
     /** Takes note that a node's machine refuses connections. May be called from any thread. */
     public void refused(Address node) {
-        seats.refused(node);
+        replicas.refused(node);
     }
 
     /** Fails a run whose report is too large ever to come. May be called from any thread. */
@@ -322,24 +331,24 @@ public final class Leadership implements BlobCatalogue {
                         ledger.run(run).map(count::unreachableResults).orElse(List.of())));
     }
 
-    /** The seats are those of the moment at which the copies are counted, or a new voter might seem to have its share. */
+    /** The replicas are those of the moment at which the copies are counted, or a new voter might seem to have its share. */
     private CompletableFuture<Reply> status(Ledger ledger) {
-        List<Address> voters = seats.addresses();
-        boolean seated = seats.isSettled(ledger.roster());
+        List<Address> voters = replicas.addresses();
+        boolean groupIsWhole = replicas.isSettled(ledger.roster());
         return census.count(ledger)
                 .thenCombine(
                         confirmations.ofNewResults(ledger),
-                        (count, _) -> status(ledger, voters, seated, count.status()));
+                        (count, _) -> status(ledger, voters, groupIsWhole, count.status()));
     }
 
-    private Reply status(Ledger ledger, List<Address> voters, boolean seated, CopyStatus copies) {
+    private Reply status(Ledger ledger, List<Address> voters, boolean groupIsWhole, CopyStatus copies) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         return new Reply.Status(new ClusterStatus(
-                ledger.era(),
+                ledger.generation(),
                 term.leader(),
                 ledger.roster().disks(),
                 voters,
-                seated,
+                groupIsWhole,
                 copies,
                 ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
                 ledger.lastRun(),

@@ -18,14 +18,14 @@ final class NodeHandler {
             "it is still a voter, and stays one while too many others are down; start or remove those first";
 
     private final Term term;
-    private final VoterReconfigurer seats;
+    private final VoterReconfigurer replicas;
     private final DrainAudit audit;
     private final CurrentPolicy policy;
     private final LayerLocations layers;
 
-    NodeHandler(Term term, VoterReconfigurer seats, DrainAudit audit, CurrentPolicy policy, LayerLocations layers) {
+    NodeHandler(Term term, VoterReconfigurer replicas, DrainAudit audit, CurrentPolicy policy, LayerLocations layers) {
         this.term = term;
-        this.seats = seats;
+        this.replicas = replicas;
         this.audit = audit;
         this.policy = policy;
         this.layers = layers;
@@ -72,7 +72,7 @@ final class NodeHandler {
         });
     }
 
-    /** A node that is down goes as soon as it has no seat, on the operator's word. A live one goes when nothing depends on it. */
+    /** A node that is down goes as soon as it has no replica, on the operator's word. A live one goes when nothing depends on it. */
     CompletableFuture<Reply> remove(Address address) {
         return term.read().thenCompose(ledger -> {
             NodeRecord node = ledger.roster().at(address).orElse(null);
@@ -81,9 +81,9 @@ final class NodeHandler {
                         .anyMatch(disk -> disk.address().equals(address));
                 return CompletableFuture.completedFuture(known ? new Reply.Done() : noSuchNode(address));
             }
-            seats.release(address);
+            replicas.release(address);
             if (!node.isLive()) {
-                // It may be back at any moment, and the group may have come to need its seat by then.
+                // It may be back at any moment, and the group may have come to need its replica by then.
                 return votes(node)
                         ? CompletableFuture.completedFuture(new Reply.NotYet(STILL_VOTES))
                         : commit(new Entry.Remove(node.disk()));
@@ -105,13 +105,13 @@ final class NodeHandler {
     }
 
     private boolean votes(NodeRecord node) {
-        if (seats.isPartner(node.address())) {
+        if (replicas.isPartner(node.address())) {
             return true;
         }
         return term.voter()
-                .committedSeating()
-                .map(seating ->
-                        seating.seats().stream().anyMatch(seat -> seat.address().equals(node.address())))
+                .committedConfiguration()
+                .map(configuration -> configuration.replicas().stream()
+                        .anyMatch(replica -> replica.address().equals(node.address())))
                 .orElse(true);
     }
 
@@ -122,7 +122,7 @@ final class NodeHandler {
 
     /** Names something that a node which is leaving has yet to hand over. */
     private Optional<String> dutyOf(NodeRecord node, Ledger ledger) {
-        if (seats.isYetToRelieve(node.address(), ledger.roster())) {
+        if (replicas.isYetToRelieve(node.address(), ledger.roster())) {
             return Optional.of("it is still a voter");
         }
         return shardsOn(node, ledger)
@@ -142,7 +142,7 @@ final class NodeHandler {
 
     private static Optional<String> shardsOn(NodeRecord node, Ledger ledger) {
         for (RunRecord run : ledger.running()) {
-            if (run.state().course().shards().stream()
+            if (run.state().execution().shards().stream()
                     .anyMatch(shard -> shard.owner().node() == node.node())) {
                 return Optional.of("it still runs shards of run " + run.id());
             }

@@ -21,14 +21,14 @@ final class NodeReaper {
     private static final long ROUND_MS = 1_000;
 
     private final Term term;
-    private final VoterReconfigurer seats;
+    private final VoterReconfigurer replicas;
     private final DrainAudit audit;
     private Map<Integer, Long> suspectedSinceMs = Map.of();
     private long nextRoundMs;
 
-    NodeReaper(Term term, VoterReconfigurer seats, DrainAudit audit) {
+    NodeReaper(Term term, VoterReconfigurer replicas, DrainAudit audit) {
         this.term = term;
-        this.seats = seats;
+        this.replicas = replicas;
         this.audit = audit;
     }
 
@@ -58,8 +58,8 @@ final class NodeReaper {
     private boolean isGone(NodeRecord node, long awayMs) {
         return node.isServer()
                 ? awayMs >= SERVER_AWAY_MS
-                        && seats.addresses().size() > 1
-                        && !seats.addresses().contains(node.address())
+                        && replicas.addresses().size() > 1
+                        && !replicas.addresses().contains(node.address())
                         && audit.obstacle(node).isEmpty()
                 : awayMs >= WORKER_AWAY_MS || node.leaving();
     }

@@ -34,7 +34,7 @@ final class RecoveryHandler {
             new Reply.NotYet("a recovery has not ended; if none is under way, run `idem cluster recover` again");
 
     private final Term term;
-    private final ClusterGeneration era;
+    private final ClusterGeneration generation;
     private final IndexFeed feed = new IndexFeed();
 
     /** What each process last said of its index, as far as that went beyond the ledger. */
@@ -43,9 +43,9 @@ final class RecoveryHandler {
     /** The node for which a halt is on its way into the ledger. */
     private volatile @Nullable Address halting;
 
-    RecoveryHandler(Term term, ClusterGeneration era) {
+    RecoveryHandler(Term term, ClusterGeneration generation) {
         this.term = term;
-        this.era = era;
+        this.generation = generation;
     }
 
     static Reply.NotYet haltedBy(Address node) {
@@ -80,7 +80,7 @@ final class RecoveryHandler {
 
     /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
     boolean isUnderWay() {
-        return era.isAfter(term.ledger().era()) || forkedAt() != null;
+        return generation.isAfter(term.ledger().generation()) || forkedAt() != null;
     }
 
     boolean holdsBack(Request.ForLeader request) {
@@ -182,7 +182,7 @@ final class RecoveryHandler {
     }
 
     CompletableFuture<Reply> end() {
-        return commit(new Entry.EndRecovery(era));
+        return commit(new Entry.EndRecovery(generation));
     }
 
     CompletableFuture<Reply> commit(Entry entry) {

@@ -51,7 +51,7 @@ final class Registrar {
 
     private final Term term;
     private final Calls calls;
-    private final VoterReconfigurer seats;
+    private final VoterReconfigurer replicas;
     private final Consumer<View> publish;
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> ofOtherHistories = ConcurrentHashMap.newKeySet();
@@ -62,10 +62,10 @@ final class Registrar {
     private boolean arrivals;
     private boolean changes;
 
-    Registrar(Term term, Calls calls, VoterReconfigurer seats, Consumer<View> publish) {
+    Registrar(Term term, Calls calls, VoterReconfigurer replicas, Consumer<View> publish) {
         this.calls = calls;
         this.term = term;
-        this.seats = seats;
+        this.replicas = replicas;
         this.publish = publish;
         Ledger ledger = term.ledger();
         reviewedVersion = ledger.version();
@@ -86,7 +86,7 @@ final class Registrar {
         long progressGapMs = IndexFollower.meanGap(members).toMillis();
         if (!tags.equals(issued.tags())
                 || ledger.roster().history() != issued.stamp().history()
-                || (sinceMs >= gapMs && (changes || !seats.addresses().equals(issued.voters())))
+                || (sinceMs >= gapMs && (changes || !replicas.addresses().equals(issued.voters())))
                 || (sinceMs >= ARRIVALS_FACTOR * gapMs && arrivals)
                 || (sinceMs >= progressGapMs
                         && ledger.version() != issued.stamp().version())) {
@@ -97,9 +97,10 @@ final class Registrar {
     CompletableFuture<Reply> join(Request.Join join) {
         Roster roster = term.ledger().roster();
         if (join.history() != 0 && join.history() != roster.history()) {
-            // A later era is founded only once, so this is a backup that was copied over a folder which had entered it.
-            if (!calls.era().equals(ClusterGeneration.FIRST)
-                    && calls.era().equals(term.ledger().era())) {
+            // A later generation is founded only once, so this is a backup that was copied over a folder which had
+            // entered it.
+            if (!calls.generation().equals(ClusterGeneration.FIRST)
+                    && calls.generation().equals(term.ledger().generation())) {
                 return term.read().thenApply(_ -> new Reply.Superseded());
             }
             return term.read()
@@ -128,10 +129,10 @@ final class Registrar {
                         node.isLive() && !node.address().equals(join.who().address()));
         boolean ahead = join.index().mayExceed(term.ledger());
         // Every disk is ahead of a ledger that is still being filled, and is in doubt afterwards anyway.
-        boolean filling = calls.era().isAfter(term.ledger().era());
-        if (twin.isPresent() && seats.isNeededAt(join.who().address())) {
+        boolean filling = calls.generation().isAfter(term.ledger().generation());
+        if (twin.isPresent() && replicas.isNeededAt(join.who().address())) {
             return CompletableFuture.completedFuture(new Reply.NotYet("its data folder is also at "
-                    + twin.get().address() + ", and the control group can't do without its seat yet"));
+                    + twin.get().address() + ", and the control group can't do without its replica yet"));
         }
         if (twin.isPresent()) {
             return copiedOrMoved(twin.get(), ahead || filling);
@@ -198,7 +199,7 @@ final class Registrar {
     private CompletableFuture<Reply> copiedOrMoved(NodeRecord twin, boolean wanted) {
         return answers(twin)
                 .thenCompose(answers -> answers
-                        // The node may give up its seats on this word, so it must be that of a leader in office.
+                        // The node may give up its replicas on this word, so it must be that of a leader in office.
                         ? term.read().thenApply(_ -> new Reply.Copied(twin.address(), wanted))
                         : CompletableFuture.completedFuture(
                                 new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago")));
@@ -241,7 +242,7 @@ final class Registrar {
                 0,
                 ledger.roster().disks(),
                 ledger.roster().erasedAt(),
-                seats.addresses(),
+                replicas.addresses(),
                 plans,
                 identities,
                 serials,

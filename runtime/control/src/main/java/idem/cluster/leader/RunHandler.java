@@ -34,7 +34,7 @@ final class RunHandler {
 
     private final Term term;
     private final AwakeClock clock;
-    private final VoterReconfigurer seats;
+    private final VoterReconfigurer replicas;
     private final VoterIndexes indexes;
     private final RunQueue queue;
     private final Coordinators coordinators;
@@ -50,7 +50,7 @@ final class RunHandler {
     RunHandler(
             Term term,
             AwakeClock clock,
-            VoterReconfigurer seats,
+            VoterReconfigurer replicas,
             VoterIndexes indexes,
             RunQueue queue,
             Coordinators coordinators,
@@ -64,7 +64,7 @@ final class RunHandler {
         this.replicationCheck = replicationCheck;
         this.term = term;
         this.clock = clock;
-        this.seats = seats;
+        this.replicas = replicas;
         this.indexes = indexes;
         this.queue = queue;
         this.coordinators = coordinators;
@@ -189,13 +189,15 @@ final class RunHandler {
                 state.results().size(),
                 run.unconfirmed(),
                 state.recoveries(),
-                state.course().rollbacks(),
+                state.execution().rollbacks(),
                 state.committedEpoch(),
                 run.isAdmitted() ? coordinators.progress(run.id()) : Progress.NONE,
-                run.isAdmitted() ? rewirer.holdup(run).orElseGet(() -> coordinators.holdup(run.id())) : "",
+                run.isAdmitted()
+                        ? rewirer.blockedReason(run).orElseGet(() -> coordinators.blockedReason(run.id()))
+                        : "",
                 outcome == null ? null : ledger.locate(outcome),
                 state.error(),
-                IntStream.range(0, state.course().shards().size())
+                IntStream.range(0, state.execution().shards().size())
                         .mapToObj(state::ownerOf)
                         .toList(),
                 queue.placeOf(run, ledger),
@@ -223,7 +225,7 @@ final class RunHandler {
                         .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> result.withChunks(ledger::locate))
                         .toList();
-        var reply = new Reply.Watched(status(run, ledger), news, seats.addresses());
+        var reply = new Reply.Watched(status(run, ledger), news, replicas.addresses());
         var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
         return true;
     }

@@ -46,7 +46,7 @@ final class RunRewirer {
         @Nullable
         Attempt attempt;
 
-        String holdup = "";
+        String blockedReason = "";
 
         Stuck(long sinceMs) {
             this.sinceMs = sinceMs;
@@ -95,9 +95,9 @@ final class RunRewirer {
     }
 
     /** Says what a run is waiting for, if that has to do with its build. */
-    Optional<String> holdup(RunRecord run) {
+    Optional<String> blockedReason(RunRecord run) {
         return Optional.ofNullable(byTag.get(run.tag()))
-                .map(stuck -> stuck.holdup)
+                .map(stuck -> stuck.blockedReason)
                 .filter(why -> !why.isEmpty());
     }
 
@@ -114,7 +114,7 @@ final class RunRewirer {
         String build = policy.nextBuild(nowMs - stuck.sinceMs).orElse(null);
         if (build == null) {
             stuck.abandon();
-            stuck.holdup = policy.hasNode() || policy.staying().isEmpty()
+            stuck.blockedReason = policy.hasNode() || policy.staying().isEmpty()
                     ? ""
                     : "it waits for a node of its build, " + policy.pinned()
                             + "; start those that are down, on any build, or `idem cluster remove` those that are gone for good";
@@ -131,7 +131,8 @@ final class RunRewirer {
         Optional<String> refusal = attempt.refusal()
                 .map(why ->
                         "it was begun by " + run.origin().build() + ", and can't start again on " + build + ": " + why);
-        stuck.holdup = refusal.orElse(attempt.node().address() + " is wiring it anew, to start it again on " + build);
+        stuck.blockedReason =
+                refusal.orElse(attempt.node().address() + " is wiring it anew, to start it again on " + build);
         if (refusal.isPresent() && policy.isBuildGone()) {
             var _ = term.commit(new Entry.Advance(
                     run.id(),

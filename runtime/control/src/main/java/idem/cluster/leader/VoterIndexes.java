@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Writes to the voters' indexes before a client is answered. A recovery can't tell which of a log's entries were committed, so it takes
  * deletions, and the numbers of runs that have not begun, only from indexes. Only the control thread may call it.
  */
-record VoterIndexes(VoterReconfigurer seats, Calls calls) {
+record VoterIndexes(VoterReconfigurer replicas, Calls calls) {
     /** Waits for every voter that answers, and yields whether a majority has synced. */
     CompletableFuture<Boolean> sync(Tombstones tombstones) {
         return send(new Request.SyncIndex(List.of(), tombstones), Integer.MAX_VALUE);
@@ -27,13 +27,13 @@ record VoterIndexes(VoterReconfigurer seats, Calls calls) {
 
     /** Does the same for whatever else a disk keeps apart from the control group. */
     CompletableFuture<Boolean> syncOnMajority(Request request) {
-        return send(request, seats.addresses().size() / 2 + 1);
+        return send(request, replicas.addresses().size() / 2 + 1);
     }
 
     private CompletableFuture<Boolean> send(Request request, int enough) {
         var verdict = new CompletableFuture<Boolean>();
         var synced = new AtomicInteger();
-        CompletableFuture<?>[] answers = seats.addresses().stream()
+        CompletableFuture<?>[] answers = replicas.addresses().stream()
                 .map(voter -> calls.send(voter, request, Timeouts.ANSWER).thenAccept(reply -> {
                     if (reply instanceof Reply.Done && synced.incrementAndGet() >= enough) {
                         verdict.complete(true);

@@ -32,20 +32,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the control group at five serving seats on five machines, or as near as the cluster allows, one change at a time.
+ * Keeps the control group at five serving replicas on five machines, or as near as the cluster allows, one change at a time.
  *
- * <p>A dead seat with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
- * a seat that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
+ * <p>A dead replica with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
+ * a replica that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
  */
 final class VoterReconfigurer {
-    /** How long a new leader waits for the node of a founding seat to join, before it counts that seat as lost. */
+    /** How long a new leader waits for the node of a founding replica to join, before it counts that replica as lost. */
     private static final long TIME_TO_JOIN_MS = 2_200;
 
-    /** Longer than the offer of a seat may take, since one that gets no answer fails by itself. */
+    /** Longer than the offer of a replica may take, since one that gets no answer fails by itself. */
     private static final long ABANDON_AFTER_MS =
             Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
 
-    /** A seat catches up in about a second. One whose disk hangs would still say that it serves. */
+    /** A replica catches up in about a second. One whose disk hangs would still say that it serves. */
     private static final long MOST_CATCH_UP_MS = 60_000;
 
     /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
@@ -62,18 +62,18 @@ final class VoterReconfigurer {
     private final WatermarkStore mark;
     private final Calls calls;
     private final AwakeClock clock;
-    /** What each seat's node last said of it. */
+    /** What each replica's node last said of it. */
     private final Map<VoterId, Boolean> serves = new HashMap<>();
 
     private final Map<VoterId, Long> absentSinceMs = new HashMap<>();
     /** The nodes that have refused a connection, and have not been heard from since. */
     private final Set<Address> refusing = ConcurrentHashMap.newKeySet();
-    /** The seats whose folders have turned up at other addresses. */
+    /** The replicas whose folders have turned up at other addresses. */
     private final Set<VoterId> moved = new HashSet<>();
 
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> leaving = new HashSet<>();
-    private List<VoterId> seats;
+    private List<VoterId> replicas;
     private boolean changing;
     private @Nullable VoterId offered;
     /** Completes when the node has answered the latest offer. */
@@ -91,35 +91,35 @@ final class VoterReconfigurer {
         this.term = term;
         this.calls = calls;
         this.clock = clock;
-        this.seats = term.voter().seating().all();
+        this.replicas = term.voter().configuration().all();
     }
 
     List<Address> addresses() {
-        return seats.stream().map(VoterId::address).distinct().toList();
+        return replicas.stream().map(VoterId::address).distinct().toList();
     }
 
-    /** Says whether a node has a seat in a pair, which bears no loss, and neither does a change from or to one. */
+    /** Says whether a node has a replica in a pair, which bears no loss, and neither does a change from or to one. */
     boolean isNeededAt(Address node) {
-        VoterConfiguration seating = term.voter().seating();
-        return Stream.of(seating.seats(), seating.outgoing())
+        VoterConfiguration configuration = term.voter().configuration();
+        return Stream.of(configuration.replicas(), configuration.outgoing())
                 .anyMatch(list -> list.size() == 2
-                        && list.stream().anyMatch(seat -> seat.address().equals(node)));
+                        && list.stream().anyMatch(replica -> replica.address().equals(node)));
     }
 
     /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
     boolean isPartner(Address node) {
         // The note of an offer may still be on its way to the disk.
         boolean beingNoted = offered != null && offered.address().equals(node);
-        return term.voter().seating().all().size() == 1
+        return term.voter().configuration().all().size() == 1
                 && (beingNoted || disk.partner().filter(node::equals).isPresent());
     }
 
-    Reply hear(Request.Seated report) {
+    Reply hear(Request.HoldsReplica report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());
-        seats.stream()
-                .filter(seat ->
-                        report.held().contains(seat.id()) && !seat.address().equals(report.node()))
+        replicas.stream()
+                .filter(replica -> report.held().contains(replica.id())
+                        && !replica.address().equals(report.node()))
                 .forEach(moved::add);
         List<String> retired = retired(report.held());
         return new Reply.Retired(retired, term.mark());
@@ -130,30 +130,30 @@ final class VoterReconfigurer {
         refusing.add(node);
     }
 
-    private void heard(Address node, List<String> servingSeats) {
+    private void heard(Address node, List<String> servingReplicas) {
         if (offered != null
-                && servingSeats.contains(offered.id())
+                && servingReplicas.contains(offered.id())
                 && clock.millis() - offeredAtMs < MOST_CATCH_UP_MS - ABANDON_AFTER_MS) {
             offeredServedAtMs = clock.millis();
         }
-        for (VoterId seat : seats) {
-            if (seat.address().equals(node)) {
-                serves.put(seat, servingSeats.contains(seat.id()));
+        for (VoterId replica : replicas) {
+            if (replica.address().equals(node)) {
+                serves.put(replica, servingReplicas.contains(replica.id()));
             }
         }
     }
 
-    /** Gives up the seat at an address even if no spare can take it. */
+    /** Gives up the replica at an address even if no spare can take it. */
     void release(Address address) {
         leaving.add(address);
     }
 
-    /** Says whether a draining node still leads, or has a seat, though another node could take that over. */
+    /** Says whether a draining node still leads, or has a replica, though another node could take that over. */
     boolean isYetToRelieve(Address node, Roster roster) {
         List<VoterId> serving =
-                seats.stream().filter(seat -> !isLost(seat, roster)).toList();
-        boolean hasHeir =
-                node.equals(term.leader().address()) && serving.stream().anyMatch(seat -> !isDraining(seat, roster));
+                replicas.stream().filter(replica -> !isLost(replica, roster)).toList();
+        boolean hasHeir = node.equals(term.leader().address())
+                && serving.stream().anyMatch(replica -> !isDraining(replica, roster));
         return hasHeir
                 || (addresses().contains(node)
                         && (changing || spares(serving, roster).anyMatch(this::hasWaited)));
@@ -161,95 +161,98 @@ final class VoterReconfigurer {
 
     boolean isSettled(Roster roster) {
         return !changing
-                && term.voter().committedSeating().isPresent()
-                && seats.stream().allMatch(seat -> serves.containsKey(seat) && !isLost(seat, roster))
-                && seats.stream()
-                        .noneMatch(seat -> isSurplus(seat, seats, roster) || isInCrowdedZone(seat, seats, roster))
-                && (seats.size() >= VoterId.MOST
-                        || spares(seats, roster).findAny().isEmpty());
+                && term.voter().committedConfiguration().isPresent()
+                && replicas.stream().allMatch(replica -> serves.containsKey(replica) && !isLost(replica, roster))
+                && replicas.stream()
+                        .noneMatch(replica ->
+                                isSurplus(replica, replicas, roster) || isInCrowdedZone(replica, replicas, roster))
+                && (replicas.size() >= VoterId.MOST
+                        || spares(replicas, roster).findAny().isEmpty());
     }
 
     /**
-     * Picks out the seats that can never vote again. One made in a later term is unknown here, not retired: this leader
+     * Picks out the replicas that can never vote again. One made in a later term is unknown here, not retired: this leader
      * may have been deposed without knowing it.
      */
     private List<String> retired(List<String> held) {
         return term.voter()
-                .committedSeating()
-                .map(seating -> held.stream()
+                .committedConfiguration()
+                .map(configuration -> held.stream()
                         .filter(id -> VoterId.termOf(id) <= term.leader().term())
                         .filter(id -> offered == null || !offered.id().equals(id))
-                        .filter(id -> seating.seats().stream()
-                                .noneMatch(seat -> seat.id().equals(id)))
+                        .filter(id -> configuration.replicas().stream()
+                                .noneMatch(replica -> replica.id().equals(id)))
                         .toList())
                 .orElse(List.of());
     }
 
     void tick(Roster roster) {
-        seats = term.voter().seating().all();
+        replicas = term.voter().configuration().all();
         abandonDeadOffer(roster);
-        absentSinceMs.keySet().removeIf(seat -> !seats.contains(seat) || isLive(seat, roster));
-        seats.stream()
-                .filter(seat -> !isLive(seat, roster))
-                .forEach(seat -> absentSinceMs.putIfAbsent(seat, clock.millis()));
+        absentSinceMs.keySet().removeIf(replica -> !replicas.contains(replica) || isLive(replica, roster));
+        replicas.stream()
+                .filter(replica -> !isLive(replica, roster))
+                .forEach(replica -> absentSinceMs.putIfAbsent(replica, clock.millis()));
         if (changing
                 || roster.lineage().forkedAt() != null
                 || clock.millis() < retryAtMs
-                || term.voter().committedSeating().isEmpty()) {
+                || term.voter().committedConfiguration().isEmpty()) {
             return;
         }
-        List<VoterId> lost = seats.stream().filter(seat -> isLost(seat, roster)).toList();
+        List<VoterId> lost =
+                replicas.stream().filter(replica -> isLost(replica, roster)).toList();
         List<VoterId> serving =
-                seats.stream().filter(seat -> !lost.contains(seat)).toList();
-        VoterId own = term.voter().seat();
+                replicas.stream().filter(replica -> !lost.contains(replica)).toList();
+        VoterId own = term.voter().replica();
         List<VoterId> others =
-                serving.stream().filter(seat -> !seat.equals(own)).toList();
+                serving.stream().filter(replica -> !replica.equals(own)).toList();
         Optional<VoterId> heir = others.stream()
-                .filter(seat -> serves.containsKey(seat) && !isDraining(seat, roster))
+                .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
                 .findAny();
         if (isDraining(own, roster) && heir.isPresent()) {
             changing = true;
             var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
             return;
         }
-        VoterId out = Stream.concat(lost.stream(), others.stream().filter(seat -> isMisplaced(seat, serving, roster)))
+        VoterId out = Stream.concat(
+                        lost.stream(), others.stream().filter(replica -> isMisplaced(replica, serving, roster)))
                 .findFirst()
                 .orElse(null);
         Optional<NodeRecord> spare =
-                out != null || seats.size() < VoterId.MOST ? spare(serving, roster) : Optional.empty();
-        // With no spare, a draining node has a new seat in place of one that has closed.
+                out != null || replicas.size() < VoterId.MOST ? spare(serving, roster) : Optional.empty();
+        // With no spare, a draining node has a new replica in place of one that has closed.
         Optional<NodeRecord> taker = spare.or(() -> lost.stream()
-                .filter(seat -> !isLeaving(seat, roster) && !isSurplus(seat, serving, roster))
-                .flatMap(seat -> roster.serverAt(seat.address()).stream())
+                .filter(replica -> !isLeaving(replica, roster) && !isSurplus(replica, serving, roster))
+                .flatMap(replica -> roster.serverAt(replica.address()).stream())
                 .filter(node -> node.isLive() && hasWaited(node))
                 .findFirst());
         if (taker.isPresent()) {
-            // A node that has lost a seat takes the new one in that seat's place, not beside it.
+            // A node that has lost a replica takes the new one in that replica's place, not beside it.
             Address address = taker.get().address();
-            // An even group is the better for one more seat, and a silent one may yet wake.
-            boolean grows = seats.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
+            // An even group is the better for one more replica, and a silent one may yet wake.
+            boolean grows = replicas.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
             VoterId replaced = lost.stream()
-                    .filter(seat -> seat.address().equals(address))
+                    .filter(replica -> replica.address().equals(address))
                     .findAny()
                     .orElse(grows ? null : out);
             change(
                     replaced,
                     VoterId.create(term.leader().term(), address, term.loop().random()),
                     serving);
-        } else if (seats.size() == 1) {
+        } else if (replicas.size() == 1) {
             forgetPartner();
         } else {
             Stream.concat(lost.stream(), others.stream())
-                    .filter(seat -> isLeaving(seat, roster)
-                            || isSurplus(seat, serving, roster)
-                            || (seats.size() % 2 == 1 && isDead(seat)))
+                    .filter(replica -> isLeaving(replica, roster)
+                            || isSurplus(replica, serving, roster)
+                            || (replicas.size() % 2 == 1 && isDead(replica)))
                     .findFirst()
-                    .ifPresent(seat -> change(seat, null, serving));
+                    .ifPresent(replica -> change(replica, null, serving));
         }
     }
 
     /**
-     * Ratis gives up on a new seat that has died only when it is idle, and allows no other change until then. Stepping
+     * Ratis gives up on a new replica that has died only when it is idle, and allows no other change until then. Stepping
      * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
      */
     private void abandonDeadOffer(Roster roster) {
@@ -258,7 +261,7 @@ final class VoterReconfigurer {
             offerAnswered.completeExceptionally(new IOException(offered.address() + " is suspected"));
         }
         if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS, offered)) {
-            LOG.info("the new seat at {} does not serve, so this leader steps down", offered.address());
+            LOG.info("the new replica at {} does not serve, so this leader steps down", offered.address());
             offeredServedAtMs = clock.millis();
             var _ = term.loop()
                     .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), Timeouts.ANSWER)
@@ -268,68 +271,70 @@ final class VoterReconfigurer {
         }
     }
 
-    private CompletableFuture<?> countForfeits(VoterId seat, Roster roster, IntUnaryOperator count) {
-        NodeRecord node = roster.serverAt(seat.address()).orElse(null);
+    private CompletableFuture<?> countForfeits(VoterId replica, Roster roster, IntUnaryOperator count) {
+        NodeRecord node = roster.serverAt(replica.address()).orElse(null);
         return node == null || count.applyAsInt(node.forfeits()) == node.forfeits()
                 ? CompletableFuture.completedFuture(null)
                 : term.commit(new Entry.Forfeit(node.disk(), count.applyAsInt(node.forfeits())));
     }
 
-    private static boolean isDraining(VoterId seat, Roster roster) {
-        return roster.serverAt(seat.address()).filter(NodeRecord::draining).isPresent();
+    private static boolean isDraining(VoterId replica, Roster roster) {
+        return roster.serverAt(replica.address()).filter(NodeRecord::draining).isPresent();
     }
 
-    private static boolean isLive(VoterId seat, Roster roster) {
-        return roster.serverAt(seat.address()).filter(NodeRecord::isLive).isPresent();
+    private static boolean isLive(VoterId replica, Roster roster) {
+        return roster.serverAt(replica.address()).filter(NodeRecord::isLive).isPresent();
     }
 
-    private boolean isLost(VoterId seat, Roster roster) {
-        boolean absent = roster.serverAt(seat.address())
+    private boolean isLost(VoterId replica, Roster roster) {
+        boolean absent = roster.serverAt(replica.address())
                 .map(node -> !node.isLive())
-                .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, seat) || hasLeft(seat, roster));
-        return !seat.equals(term.voter().seat()) && (absent || !serves.getOrDefault(seat, true));
+                .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, replica) || hasLeft(replica, roster));
+        return !replica.equals(term.voter().replica()) && (absent || !serves.getOrDefault(replica, true));
     }
 
-    private boolean isDead(VoterId seat) {
-        Long sinceMs = absentSinceMs.get(seat);
-        return sinceMs != null && (refusing.contains(seat.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
+    private boolean isDead(VoterId replica) {
+        Long sinceMs = absentSinceMs.get(replica);
+        return sinceMs != null && (refusing.contains(replica.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
     }
 
-    private boolean isMisplaced(VoterId seat, List<VoterId> serving, Roster roster) {
-        return isDraining(seat, roster) || isSurplus(seat, serving, roster) || isInCrowdedZone(seat, serving, roster);
+    private boolean isMisplaced(VoterId replica, List<VoterId> serving, Roster roster) {
+        return isDraining(replica, roster)
+                || isSurplus(replica, serving, roster)
+                || isInCrowdedZone(replica, serving, roster);
     }
 
-    private boolean isInCrowdedZone(VoterId seat, List<VoterId> serving, Roster roster) {
-        return roster.serverAt(seat.address())
+    private boolean isInCrowdedZone(VoterId replica, List<VoterId> serving, Roster roster) {
+        return roster.serverAt(replica.address())
                 .filter(node -> policy.of(roster).isInCrowdedZone(node.disk(), disksOf(serving, roster)))
                 .isPresent();
     }
 
-    private boolean isSurplus(VoterId seat, List<VoterId> serving, Roster roster) {
+    private boolean isSurplus(VoterId replica, List<VoterId> serving, Roster roster) {
         List<VoterId> others =
-                serving.stream().filter(other -> !other.equals(seat)).toList();
-        return roster.serverAt(seat.address())
-                .filter(node -> policy.of(roster).isSurplusSeat(node.disk(), disksOf(others, roster)))
+                serving.stream().filter(other -> !other.equals(replica)).toList();
+        return roster.serverAt(replica.address())
+                .filter(node -> policy.of(roster).isSurplusReplica(node.disk(), disksOf(others, roster)))
                 .isPresent();
     }
 
-    private boolean isLeaving(VoterId seat, Roster roster) {
-        return roster.serverAt(seat.address())
-                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(seat.address()))
-                .orElseGet(() -> hasLeft(seat, roster));
+    private boolean isLeaving(VoterId replica, Roster roster) {
+        return roster.serverAt(replica.address())
+                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(replica.address()))
+                .orElseGet(() -> hasLeft(replica, roster));
     }
 
     /**
-     * Says, of a seat with no node at its address, whether that was removed or has moved. If not, it has yet to join, as a
-     * founder may, and one of a pair that took its seat on moving there.
+     * Says, of a replica with no node at its address, whether that was removed or has moved. If not, it has yet to join, as a
+     * founder may, and one of a pair that took its replica on moving there.
      */
-    private boolean hasLeft(VoterId seat, Roster roster) {
-        return (VoterId.termOf(seat.id()) > 0 && seats.size() > 2)
-                || moved.contains(seat)
-                || roster.disks().stream().anyMatch(node -> node.address().equals(seat.address()));
+    private boolean hasLeft(VoterId replica, Roster roster) {
+        return (VoterId.termOf(replica.id()) > 0 && replicas.size() > 2)
+                || moved.contains(replica)
+                || roster.disks().stream().anyMatch(node -> node.address().equals(replica.address()));
     }
 
-    /** Draws at random, so that one node that can't take a seat does not hold the group up. */
+    /** Draws at random, so that one node that can't take a replica does not hold the group up. */
     private Optional<NodeRecord> spare(List<VoterId> serving, Roster roster) {
         List<NodeRecord> spares =
                 spares(serving, roster).filter(this::hasWaited).toList();
@@ -340,7 +345,7 @@ final class VoterReconfigurer {
 
     private Stream<NodeRecord> spares(List<VoterId> serving, Roster roster) {
         return policy.of(roster)
-                .spares(disksOf(serving, roster), seats.size())
+                .spares(disksOf(serving, roster), replicas.size())
                 .map(spare -> roster.disk(spare.id()).orElseThrow());
     }
 
@@ -350,22 +355,22 @@ final class VoterReconfigurer {
                 || clock.millis() >= FIRST_BACK_OFF_MS << Math.min(spare.forfeits() - 1, MOST_DOUBLINGS);
     }
 
-    private static List<Integer> disksOf(List<VoterId> seats, Roster roster) {
-        return seats.stream()
-                .flatMap(seat -> roster.serverAt(seat.address()).stream())
+    private static List<Integer> disksOf(List<VoterId> replicas, Roster roster) {
+        return replicas.stream()
+                .flatMap(replica -> roster.serverAt(replica.address()).stream())
                 .map(NodeRecord::disk)
                 .toList();
     }
 
     /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. */
     private void change(@Nullable VoterId out, @Nullable VoterId in, List<VoterId> serving) {
-        List<VoterId> next = new ArrayList<>(seats);
+        List<VoterId> next = new ArrayList<>(replicas);
         next.remove(out);
         Optional.ofNullable(in).ifPresent(next::add);
         long working = next.stream()
-                .filter(seat -> seat.equals(in)
-                        || seat.equals(term.voter().seat())
-                        || (serving.contains(seat) && serves.containsKey(seat)))
+                .filter(replica -> replica.equals(in)
+                        || replica.equals(term.voter().replica())
+                        || (serving.contains(replica) && serves.containsKey(replica)))
                 .count();
         if (working <= next.size() / 2) {
             return;
@@ -378,27 +383,29 @@ final class VoterReconfigurer {
         offered = in;
         offeredAtMs = clock.millis();
         offeredServedAtMs = offeredAtMs;
-        var _ = taken.thenComposeAsync(_ -> term.voter().reseat(term.leader().term(), next), term.loop())
+        var _ = taken.thenComposeAsync(
+                        _ -> term.voter().reconfigure(term.leader().term(), next), term.loop())
                 .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());
     }
 
-    private CompletableFuture<?> offer(VoterId seat) {
+    private CompletableFuture<?> offer(VoterId replica) {
         CompletableFuture<?> noted =
-                seats.size() == 1 ? keepPartner(seat.address()) : CompletableFuture.completedFuture(null);
-        CompletableFuture<?> taken = noted.thenCompose(_ -> sendOffer(seat));
-        if (!addresses().contains(seat.address())) {
+                replicas.size() == 1 ? keepPartner(replica.address()) : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> taken = noted.thenCompose(_ -> sendOffer(replica));
+        if (!addresses().contains(replica.address())) {
             taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
         }
         // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
-        // seat.
-        return seats.size() == 2
+        // replica.
+        return replicas.size() == 2
                 ? taken.thenComposeAsync(
                         _ -> Quorum.confirmsLeader(term.voter(), term.leader().term(), calls), term.loop())
                 : taken;
     }
 
-    private CompletableFuture<Reply> sendOffer(VoterId seat) {
-        CompletableFuture<Reply> answer = calls.send(seat.address(), new Request.TakeSeat(seat), Timeouts.SLOW_ANSWER)
+    private CompletableFuture<Reply> sendOffer(VoterId replica) {
+        CompletableFuture<Reply> answer = calls.send(
+                        replica.address(), new Request.TakeReplica(replica), Timeouts.SLOW_ANSWER)
                 .copy();
         offerAnswered = answer;
         return answer;

@@ -84,9 +84,9 @@ public sealed interface Entry {
      */
     @Tag(4)
     record EndRecovery(
-            @Tag(1) ClusterGeneration era, @Tag(2) boolean unmarked) implements Entry {
-        public EndRecovery(ClusterGeneration era) {
-            this(era, false);
+            @Tag(1) ClusterGeneration generation, @Tag(2) boolean unmarked) implements Entry {
+        public EndRecovery(ClusterGeneration generation) {
+            this(generation, false);
         }
     }
 

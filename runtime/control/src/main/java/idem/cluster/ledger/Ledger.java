@@ -29,14 +29,14 @@ import org.pcollections.PMap;
  * The control group's whole state.
  *
  * @param version how many entries have been applied
- * @param era the latest whose recovery has ended
+ * @param generation the latest whose recovery has ended
  * @param lastRun the highest number that a run has had, or may have had
  * @param runs in the order of their numbers, which may have gaps
  * @param moved the holders of each durable blob that repair has moved, by its hash
  */
 public record Ledger(
         @Tag(1) long version,
-        @Tag(2) ClusterGeneration era,
+        @Tag(2) ClusterGeneration generation,
         @Tag(3) long lastRun,
         @Tag(4) Roster roster,
         @Tag(5) List<RunRecord> runs,
@@ -77,12 +77,12 @@ public record Ledger(
             case Entry.MoveAll all -> move(all.moves());
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
-                new Ledger(next, era, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
+                new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
             case Entry.Restore restore -> restore(restore.run(), restore.queued());
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,
-                        end.era(),
+                        end.generation(),
                         lastRun,
                         end.unmarked() ? roster : roster.recover(next),
                         runs,
@@ -152,7 +152,7 @@ public record Ledger(
     public List<BlobRef> layers() {
         Map<String, BlobRef> blobs = new LinkedHashMap<>();
         running().stream()
-                .flatMap(run -> run.state().course().layersInUse())
+                .flatMap(run -> run.state().execution().layersInUse())
                 .filter(layer -> !layer.isInitial())
                 .map(Layer::blob)
                 .distinct()
@@ -163,7 +163,7 @@ public record Ledger(
     /** Returns the hashes of those {@link #layers} that the servers must have. */
     public Set<String> fallbackLayers() {
         return running().stream()
-                .flatMap(run -> run.state().course().fallbacks().stream())
+                .flatMap(run -> run.state().execution().fallbacks().stream())
                 .flatMap(Fallback::blobs)
                 .map(BlobRef::sha256)
                 .collect(Collectors.toSet());
@@ -177,11 +177,11 @@ public record Ledger(
     }
 
     private Ledger with(Roster nextRoster) {
-        return new Ledger(version + 1, era, lastRun, nextRoster, runs, moved, pieces, deletions);
+        return new Ledger(version + 1, generation, lastRun, nextRoster, runs, moved, pieces, deletions);
     }
 
     private Ledger under(RetentionRule rule) {
-        return new Ledger(version + 1, era, lastRun, roster, runs, moved, pieces, deletions.under(rule));
+        return new Ledger(version + 1, generation, lastRun, roster, runs, moved, pieces, deletions.under(rule));
     }
 
     private Ledger age(Entry.Age age) {
@@ -203,7 +203,7 @@ public record Ledger(
         List<RunRecord> kept = runs.stream().filter(goes.negate()).toList();
         return new Ledger(
                 version,
-                era,
+                generation,
                 Math.max(lastRun, tombstones.numbers().highest()),
                 roster,
                 kept,
@@ -236,7 +236,7 @@ public record Ledger(
     }
 
     private Ledger holding(PartialEntries nextPieces) {
-        return new Ledger(version, era, lastRun, roster, runs, moved, nextPieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, runs, moved, nextPieces, deletions);
     }
 
     /** Adds a run, or replaces the one with its number. */
@@ -252,7 +252,7 @@ public record Ledger(
         } else {
             next.set(place, run);
         }
-        return new Ledger(version, era, Math.max(lastRun, run.id()), roster, next, moved, pieces, deletions)
+        return new Ledger(version, generation, Math.max(lastRun, run.id()), roster, next, moved, pieces, deletions)
                 .alignedWith(run.id());
     }
 
@@ -265,7 +265,14 @@ public record Ledger(
 
     private Ledger reissue(List<QueueTicket.Change> changes) {
         var next = new Ledger(
-                version + 1, era, lastRun, roster, QueueTransitions.reissue(runs, changes), moved, pieces, deletions);
+                version + 1,
+                generation,
+                lastRun,
+                roster,
+                QueueTransitions.reissue(runs, changes),
+                moved,
+                pieces,
+                deletions);
         for (QueueTicket.Change change : changes) {
             next = next.alignedWith(change.run());
         }
@@ -356,7 +363,7 @@ public record Ledger(
         List<RunRecord> next = runs.stream()
                 .map(run -> chosen.test(run) ? run.with(run.state().withInput(List.of())) : run)
                 .toList();
-        return new Ledger(version, era, lastRun, roster, next, moved, pieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions);
     }
 
     private Ledger withoutOldTraces(long justStopped) {
@@ -371,7 +378,7 @@ public record Ledger(
                 next.set(place, run.with(run.state().withTrace(RunTrace.EMPTY)));
             }
         }
-        return new Ledger(version, era, lastRun, roster, next, moved, pieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions);
     }
 
     /**
@@ -384,7 +391,7 @@ public record Ledger(
         }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
-        return new Ledger(version, era, lastRun, roster, runs, wanted, pieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, runs, wanted, pieces, deletions);
     }
 
     private long countMovedBesideResults() {
@@ -399,7 +406,7 @@ public record Ledger(
         for (Entry.Move move : moves) {
             nextMoved = nextMoved.plus(move.sha256(), move.holders());
         }
-        return new Ledger(version + 1, era, lastRun, roster, runs, nextMoved, pieces, deletions);
+        return new Ledger(version + 1, generation, lastRun, roster, runs, nextMoved, pieces, deletions);
     }
 
     /** Versions of the ledger share this map, so a change to it takes logarithmic time. */
@@ -422,6 +429,6 @@ public record Ledger(
             List<Integer> holders = moved.get(sha256);
             nextMoved = holders == null ? nextMoved : nextMoved.plus(sha256, without.apply(holders));
         }
-        return new Ledger(version + 1, era, lastRun, roster, nextRuns, nextMoved, pieces, deletions);
+        return new Ledger(version + 1, generation, lastRun, roster, nextRuns, nextMoved, pieces, deletions);
     }
 }

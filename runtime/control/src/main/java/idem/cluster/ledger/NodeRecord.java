@@ -9,7 +9,7 @@ import idem.verifier.stored.Tag;
  *
  * @param node the number of that process, which no other ever has
  * @param former the number of the process before it, or its own if there was none
- * @param forfeits how many new seats in a row it has taken and then lost, each at the cost of a leader's term
+ * @param forfeits how many new replicas in a row it has taken and then lost, each at the cost of a leader's term
  * @param account is kept here because the node may stop, and the leader change, before the disk is removed
  * @param changedAt the ledger's version when this record was written, by which nodes are sent only what they lack
  * @param leaving whether it is draining only because the process was told to stop, so that the next one is not
@@ -55,7 +55,7 @@ public record NodeRecord(
         return !who.worker();
     }
 
-    /** A server that was only forgotten may still have a seat of an earlier time, so a recovery must know of it. */
+    /** A server that was only forgotten may still have a replica of an earlier time, so a recovery must know of it. */
     public boolean isAskedInRecovery() {
         return !standing.isRetired() || (standing == NodeState.FORGOTTEN && isServer());
     }

@@ -19,7 +19,7 @@ public record QueuedRuns(Map<String, RunState> waiting, Set<String> others) {
     public static QueuedRuns in(Ledger ledger) {
         var found = new QueuedRuns(new HashMap<>(), new HashSet<>());
         for (RunRecord run : ledger.runs()) {
-            if (run.isQueued() && !run.state().course().hasBegun()) {
+            if (run.isQueued() && !run.state().execution().hasBegun()) {
                 found.waiting.put(run.identity(), run.state());
             } else {
                 found.others.add(run.identity());

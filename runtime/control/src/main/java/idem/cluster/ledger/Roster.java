@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param history the life of the first process to join. It tells this cluster from one founded again at its addresses.
  * @param lives how many processes have joined, which is the next one's number
- * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier era
+ * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier generation
  * @param erasedAt the ledger's version when records were last erased, or 0
  */
 public record Roster(

@@ -62,7 +62,7 @@ public final class LeaderSearch {
         remembered = nodes;
     }
 
-    /** Does the same for the voters that the node's own seats name, and lets those pass on a request to join. */
+    /** Does the same for the voters that the node's own replicas name, and lets those pass on a request to join. */
     void fellowsAre(List<Address> nodes) {
         fellows = nodes;
     }

@@ -45,7 +45,7 @@ public final class Membership {
         /** The cluster has this node's folder at another address. No call follows. */
         void copied(Reply.Copied verdict);
 
-        /** The disk's seats and mark are of a history that a recovery has ended. It may be called on any thread. */
+        /** The disk's replicas and mark are of a history that a recovery has ended. It may be called on any thread. */
         void superseded();
 
         /** Most voters miss the leader. This one call is made on the network's thread. */
@@ -53,7 +53,7 @@ public final class Membership {
     }
 
     /** A voter that hears nothing from the leader for a second takes it for lost. */
-    private static final Duration SEAT_REPORT_GAP = Duration.ofMillis(300);
+    private static final Duration REPLICA_REPORT_GAP = Duration.ofMillis(300);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -62,7 +62,7 @@ public final class Membership {
     private final NodeIdentity who;
     private final Transport transport;
     private final Calls calls;
-    private final LocalVoters seats;
+    private final LocalVoters replicas;
     private final Loop loop;
     private final boolean crowded;
     private final Listener listener;
@@ -73,7 +73,7 @@ public final class Membership {
     private final Health health;
 
     private volatile @Nullable View view;
-    /** Whether the leader of the view has failed to answer this node's latest report of its seats. */
+    /** Whether the leader of the view has failed to answer this node's latest report of its replicas. */
     private volatile boolean leaderDoubted;
 
     private long history;
@@ -92,7 +92,7 @@ public final class Membership {
             NodeIdentity who,
             long history,
             Transport transport,
-            LocalVoters seats,
+            LocalVoters replicas,
             Loop loop,
             boolean crowded,
             LongSupplier comingPauseMs,
@@ -101,7 +101,7 @@ public final class Membership {
         this.who = who;
         this.history = history;
         this.transport = transport;
-        this.seats = seats;
+        this.replicas = replicas;
         this.loop = loop;
         this.crowded = crowded;
         this.listener = listener;
@@ -115,7 +115,7 @@ public final class Membership {
 
     public void start() {
         loop.execute(joiner::seek);
-        loop.every(() -> SEAT_REPORT_GAP, this::reportSeats);
+        loop.every(() -> REPLICA_REPORT_GAP, this::reportReplicas);
     }
 
     /** Has the other nodes take this one's work over. The future completes when it may stop, and within the {@code grace}. */
@@ -162,8 +162,8 @@ public final class Membership {
     private void join(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws) throws IOException {
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
-        seats.mark().learn(draws);
-        seats.mark().raiseAndSync(mark);
+        replicas.mark().learn(draws);
+        replicas.mark().raiseAndSync(mark);
         if (latest.equals(whole)) {
             directory.dropErased(whole.changed());
             directory.update(whole.changed(), latest.voters());
@@ -172,7 +172,7 @@ public final class Membership {
         listener.joined(self, whole.stamp().history());
         history = whole.stamp().history();
         follow(latest.after(held == null ? 0 : held.stamp().version(), directory.records()));
-        reportSeats();
+        reportReplicas();
     }
 
     /** If acting on a view fails, the last one is put back, so that a neighbour sends it again. */
@@ -222,21 +222,21 @@ public final class Membership {
         }
     }
 
-    /** A node that the leader takes for a voter reports too if it has no seat, since that is how a wiped one is found. */
-    private void reportSeats() {
-        CommitWatermark mark = seats.mark().get();
+    /** A node that the leader takes for a voter reports too if it has no replica, since that is how a wiped one is found. */
+    private void reportReplicas() {
+        CommitWatermark mark = replicas.mark().get();
         Leader leader = lastLeader();
-        List<String> held = seats.held();
-        boolean seated = !held.isEmpty() || transport.grid().voters().contains(who.address());
-        if (leader == null || !seated || refused) {
+        List<String> held = replicas.held();
+        boolean voting = !held.isEmpty() || transport.grid().voters().contains(who.address());
+        if (leader == null || !voting || refused) {
             leaderDoubted = false;
             return;
         }
-        var report = new Request.Seated(who.address(), held, seats.serving(leader.term()), mark);
-        var _ = calls.send(leader.address(), report, SEAT_REPORT_GAP.multipliedBy(3))
+        var report = new Request.HoldsReplica(who.address(), held, replicas.serving(leader.term()), mark);
+        var _ = calls.send(leader.address(), report, REPLICA_REPORT_GAP.multipliedBy(3))
                 .whenComplete((reply, _) -> {
                     if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
-                        seats.heardFromLeader(retired, committed);
+                        replicas.heardFromLeader(retired, committed);
                     } else if (reply instanceof Reply.Superseded) {
                         listener.superseded();
                     }
@@ -257,20 +257,20 @@ public final class Membership {
     private final class Events implements Joiner.Candidate, Gossip.Holder, Health.Listener {
         @Override
         public Request.WhoLeads question() {
-            search.fellowsAre(seats.fellows());
+            search.fellowsAre(replicas.fellows());
             return new Request.WhoLeads(
-                    seats.held().isEmpty() ? null : who.address(),
-                    seats.mark().get().log());
+                    replicas.held().isEmpty() ? null : who.address(),
+                    replicas.mark().get().log());
         }
 
         @Override
         public Request.Join application() {
-            CommitWatermark mark = seats.mark().get();
+            CommitWatermark mark = replicas.mark().get();
             return new Request.Join(
                     who,
                     history,
                     mark,
-                    seats.mark().drawsUpTo(mark),
+                    replicas.mark().drawsUpTo(mark),
                     admitted == null ? listener.index() : IndexSummary.EMPTY);
         }
 
@@ -298,7 +298,7 @@ public final class Membership {
 
         @Override
         public int crowd() {
-            return seats.held().isEmpty()
+            return replicas.held().isEmpty()
                     ? Math.max(config.founders().size(), directory.live().size())
                     : 0;
         }
@@ -319,10 +319,10 @@ public final class Membership {
                 return;
             }
             // A view of this history may be behind the mark only if its own leader has since given that.
-            CommitWatermark mark = seats.mark().get();
+            CommitWatermark mark = replicas.mark().get();
             if (later.includes(mark)) {
-                seats.mark().learnLatest(later.lineage().draws());
-                seats.mark().raise(later.mark());
+                replicas.mark().learnLatest(later.lineage().draws());
+                replicas.mark().raise(later.mark());
             } else if (later.stamp().version() >= mark.version()
                     || later.leader().term() != mark.log().term()) {
                 // The view is of another history, or this node has missed many leaders. Only the leader can tell.

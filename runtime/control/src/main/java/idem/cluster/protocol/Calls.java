@@ -33,13 +33,13 @@ public final class Calls {
 
     /** Sends a request once. The future may complete on a network thread. */
     public CompletableFuture<Reply> send(Address to, Request request, Duration timeout) {
-        // A seat must be made only once, so an offer of one is not left with a node that could hold it up for long.
-        boolean betweenSeats = request instanceof Request.Raft
+        // A replica must be made only once, so an offer of one is not left with a node that could hold it up for long.
+        boolean betweenReplicas = request instanceof Request.Raft
                 || request instanceof Request.Survey
                 || request instanceof Request.SurveyNode
                 || request instanceof Request.KeepChanges
                 || request instanceof Request.SyncRevocation;
-        Optional<Address> goBetween = betweenSeats ? goBetweens().to(to) : Optional.empty();
+        Optional<Address> goBetween = betweenReplicas ? raftRelays().to(to) : Optional.empty();
         return goBetween.isPresent()
                 ? sendDirectly(goBetween.get(), new Request.PassOn(to, request), timeout)
                 : sendDirectly(to, request, timeout);
@@ -50,8 +50,8 @@ public final class Calls {
         return sendDirectly(call.node(), call.request(), Timeouts.ANSWER);
     }
 
-    public RaftRelays goBetweens() {
-        return transport.goBetweens();
+    public RaftRelays raftRelays() {
+        return transport.raftRelays();
     }
 
     private CompletableFuture<Reply> sendDirectly(Address to, Request request, Duration timeout) {
@@ -98,8 +98,8 @@ public final class Calls {
         return transport.rejection();
     }
 
-    public ClusterGeneration era() {
-        return transport.era();
+    public ClusterGeneration generation() {
+        return transport.generation();
     }
 
     /** Answers all requests with {@code handler}, which runs on a network thread and must not block. */
@@ -113,7 +113,7 @@ public final class Calls {
             transport.onRequest(service, (from, body) -> {
                 Request request = REQUESTS.decode(body);
                 if (request instanceof Request.WhoLeads) {
-                    Optional.ofNullable(from.address()).ifPresent(goBetweens()::heardFrom);
+                    Optional.ofNullable(from.address()).ifPresent(raftRelays()::heardFrom);
                 }
                 return handler.apply(from.principal(), request).thenApply(REPLIES::encode);
             });
@@ -148,10 +148,10 @@ public final class Calls {
             // Its answer waits for a further node, and so must not count as the network's delay.
             case Request.PassOn call ->
                 serviceOf(call.request()) == Service.BULK_RAFT ? Service.BULK_RAFT : Service.CLIENT;
-            case Request.Survey _, Request.SurveyNode _, Request.TakeSeat _ -> Service.RAFT;
+            case Request.Survey _, Request.SurveyNode _, Request.TakeReplica _ -> Service.RAFT;
             case Request.Join _,
                     Request.JoinThrough _,
-                    Request.Seated _,
+                    Request.HoldsReplica _,
                     Request.Announce _,
                     Request.WhoLeads _,
                     Request.WhyNoLeader _,

@@ -13,8 +13,8 @@ import java.util.Optional;
  * The cluster as its leader sees it.
  *
  * @param nodes see {@link idem.cluster.ledger.Roster}
- * @param voters where the control group's seats are
- * @param seated whether every one of those seats is serving, with no change under way
+ * @param voters where the control group's replicas are
+ * @param groupIsWhole whether every one of those replicas is serving, with no change under way
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
@@ -23,11 +23,11 @@ import java.util.Optional;
  * @param version of the ledger
  */
 public record ClusterStatus(
-        ClusterGeneration era,
+        ClusterGeneration generation,
         Leader leader,
         List<NodeRecord> nodes,
         List<Address> voters,
-        boolean seated,
+        boolean groupIsWhole,
         CopyStatus copies,
         List<RunStatus> runs,
         long lastRun,
@@ -49,7 +49,7 @@ public record ClusterStatus(
 
     /** Says whether the cluster bears the loss of any minority of its voters: all are serving, and a majority has each blob. */
     public boolean settled() {
-        return seated && copies.underReplicated() == 0;
+        return groupIsWhole && copies.underReplicated() == 0;
     }
 
     /** Lists the identities of the forgotten runs. */

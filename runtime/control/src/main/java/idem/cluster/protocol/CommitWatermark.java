@@ -6,7 +6,7 @@ import idem.verifier.stored.Tag;
 import java.util.Set;
 
 /**
- * How far a disk has been told that the control group has committed. It outlives the disk's seats, and never goes back.
+ * How far a disk has been told that the control group has committed. It outlives the disk's replicas, and never goes back.
  *
  * @param draw names the leader that wrote {@code version} of the ledger; see {@link LeaderHistory}
  * @param recovered where the latest recovery before that version ended

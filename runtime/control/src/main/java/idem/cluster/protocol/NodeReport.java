@@ -6,18 +6,18 @@ import java.util.Set;
 /**
  * All that a node's disk knows of the control group.
  *
- * @param seats those that can be read
+ * @param replicas those that can be read
  * @param mark was read after them
  * @param committed the mark's position, or a later one that the node has kept apart from its data
  * @param draws of all the leaders up to the mark, or none if they are not known
  */
-public record NodeReport(List<Held> seats, CommitWatermark mark, LogPosition committed, Set<Long> draws) {
-    public NodeReport(List<Held> seats, CommitWatermark mark, LogPosition committed) {
-        this(seats, mark, committed, Set.of());
+public record NodeReport(List<Held> replicas, CommitWatermark mark, LogPosition committed, Set<Long> draws) {
+    public NodeReport(List<Held> replicas, CommitWatermark mark, LogPosition committed) {
+        this(replicas, mark, committed, Set.of());
     }
 
     /**
-     * One of its seats.
+     * One of its replicas.
      *
      * @param elected whether it leads just now, even if it has yet to commit
      * @param remade whether it was lost, and made again empty
@@ -42,8 +42,8 @@ public record NodeReport(List<Held> seats, CommitWatermark mark, LogPosition com
     /** In one history, a log or a mark that has got as far as a committed position has every leader that came before that. */
     private boolean lacks(long draw, LogPosition committed) {
         return (!mark.log().isBefore(committed) && CommitWatermark.isLacking(draw, draws))
-                || seats.stream()
-                        .anyMatch(seat -> !seat.report().log().isBefore(committed)
-                                && CommitWatermark.isLacking(draw, seat.draws()));
+                || replicas.stream()
+                        .anyMatch(replica -> !replica.report().log().isBefore(committed)
+                                && CommitWatermark.isLacking(draw, replica.draws()));
     }
 }

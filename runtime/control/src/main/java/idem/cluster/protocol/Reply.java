@@ -39,7 +39,7 @@ public sealed interface Reply {
 
     record Raft(byte[] body) implements Reply {}
 
-    /** The report is null if the node has no readable copy of the seat. */
+    /** The report is null if the node has no readable copy of the replica. */
     record Surveyed(@Nullable VoterReport report, CommitWatermark mark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
@@ -51,7 +51,7 @@ public sealed interface Reply {
      *
      * @param shortage why the node can't store something for a run, or empty
      */
-    record Inspected(ProcessMetrics vitals, Map<Long, HostView> runs, String shortage) implements Reply {}
+    record Inspected(ProcessMetrics processMetrics, Map<Long, HostView> runs, String shortage) implements Reply {}
 
     record Log(LogPage page) implements Reply {}
 
@@ -64,13 +64,13 @@ public sealed interface Reply {
     /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders. */
     record Joined(NodeRecord self, View view, CommitWatermark mark, Set<Long> draws) implements Reply {}
 
-    /** Names those of the node's seats that have left the group for good. The mark is past their leaving. */
-    record Retired(List<String> seats, CommitWatermark mark) implements Reply {}
+    /** Names those of the node's replicas that have left the group for good. The mark is past their leaving. */
+    record Retired(List<String> replicas, CommitWatermark mark) implements Reply {}
 
     /** What comes of a {@link Request.Submit}. */
     sealed interface Admission extends Reply {}
 
-    /** The node's mark is of a history that a recovery has ended. It must set its seats aside, and join again. */
+    /** The node's mark is of a history that a recovery has ended. It must set its replicas aside, and join again. */
     record Superseded() implements Reply {}
 
     /**
@@ -101,7 +101,7 @@ public sealed interface Reply {
     record IndexUpdates(List<IndexUpdate> updates, Tombstones tombstones) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
-    record Whereabouts(ClusterGeneration era, int disk) implements Reply {}
+    record Whereabouts(ClusterGeneration generation, int disk) implements Reply {}
 
     record Intact(List<String> hashes) implements Reply {}
 

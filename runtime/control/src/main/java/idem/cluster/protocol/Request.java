@@ -28,9 +28,9 @@ public sealed interface Request {
      *
      * @param draws the {@link idem.cluster.consensus.Replica#draws} of a candidate or of a relayed log, and otherwise none
      */
-    record Raft(String seat, Kind kind, byte[] body, Set<Long> draws) implements Request {
-        public Raft(String seat, Kind kind, byte[] body) {
-            this(seat, kind, body, Set.of());
+    record Raft(String replica, Kind kind, byte[] body, Set<Long> draws) implements Request {
+        public Raft(String replica, Kind kind, byte[] body) {
+            this(replica, kind, body, Set.of());
         }
 
         public enum Kind {
@@ -40,7 +40,7 @@ public sealed interface Request {
             APPEND,
             SNAPSHOT,
             ELECTION,
-            /** Is an append from a seat that does not lead, and can't be elected for its log. */
+            /** Is an append from a replica that does not lead, and can't be elected for its log. */
             RELAYED_LOG,
             RELAYED_SNAPSHOT;
 
@@ -54,14 +54,14 @@ public sealed interface Request {
         }
     }
 
-    /** Asks what a seat's disk holds. A seat that asks names itself, so that one with an empty log knows whom to ask in turn. */
-    record Survey(String seat, @Nullable VoterId asker) implements Request {}
+    /** Asks what a replica's disk holds. A replica that asks names itself, so that one with an empty log knows whom to ask in turn. */
+    record Survey(String replica, @Nullable VoterId asker) implements Request {}
 
     /** Asks what a node's whole disk holds. Any other node passes it on, for an asker that can't reach that one. */
     record SurveyNode(Address node, Address asker) implements Request {}
 
-    /** Asks a node to make an empty seat, which the leader will then fill and add to the group. */
-    record TakeSeat(VoterId seat) implements Request {}
+    /** Asks a node to make an empty replica, which the leader will then fill and add to the group. */
+    record TakeReplica(VoterId replica) implements Request {}
 
     /** Asks any node to put a request to another, for one of two voters that can't reach each other. */
     record PassOn(Address node, Request request) implements Request {}
@@ -72,10 +72,10 @@ public sealed interface Request {
     /**
      * Asks for the leader.
      *
-     * @param seated the asker's address, if it has a seat, of which the voters of an older time may know nothing
+     * @param voting the asker's address, if it has a replica, of which the voters of an older time may know nothing
      * @param committed where its mark is
      */
-    record WhoLeads(@Nullable Address seated, LogPosition committed) implements Request {
+    record WhoLeads(@Nullable Address voting, LogPosition committed) implements Request {
         public WhoLeads() {
             this(null, LogPosition.EMPTY);
         }
@@ -84,7 +84,7 @@ public sealed interface Request {
     /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. */
     record WhyNoLeader() implements Request {}
 
-    /** Asks how much longer than usual a node's seats wait before they stand for election. */
+    /** Asks how much longer than usual a node's replicas wait before they stand for election. */
     record Allowance() implements Request {}
 
     /** Names the leader to a node that may know of nobody who could. */
@@ -162,11 +162,11 @@ public sealed interface Request {
     /** Tells a node of results that a recovery has left out, since the disks give their names more than one hash. */
     record Dispute(List<RunListing> runs) implements ForMachine {}
 
-    /** Has a node leave its era for this one, if this is later. It answers with where it is so far. */
-    record EnterEra(ClusterGeneration era) implements ForMachine {}
+    /** Has a node leave its generation for this one, if this is later. It answers with where it is so far. */
+    record EnterGeneration(ClusterGeneration generation) implements ForMachine {}
 
-    /** Has a node of a new era begin its control group. */
-    record FoundGroup(ClusterGeneration era) implements Request {}
+    /** Has a node of a new generation begin its control group. */
+    record FoundGroup(ClusterGeneration generation) implements Request {}
 
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}
@@ -186,12 +186,13 @@ public sealed interface Request {
     }
 
     /**
-     * Is sent regularly by each node that has a seat, or is said to.
+     * Is sent regularly by each node that has a replica, or is said to.
      *
-     * @param held the seats on its disk
+     * @param held the replicas on its disk
      * @param serving those of them that accept this leader
      */
-    record Seated(Address node, List<String> held, List<String> serving, CommitWatermark mark) implements ForLeader {}
+    record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark mark)
+            implements ForLeader {}
 
     record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
 

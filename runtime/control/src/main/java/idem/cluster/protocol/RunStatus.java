@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmed the names of those that a recovery found with no proof that they had been saved
  * @param rollbacks how many shards were started again in those recoveries
  * @param progress live counts, which are zero once the run has stopped
- * @param holdup what it is waiting for and why, or empty
+ * @param blockedReason what it is waiting for and why, or empty
  * @param outcome set once it has finished
  * @param error why it failed, or empty
  * @param owners the node that runs each shard, or -1
@@ -39,7 +39,7 @@ public record RunStatus(
         long rollbacks,
         long committedEpoch,
         Progress progress,
-        String holdup,
+        String blockedReason,
         @Nullable BlobRef outcome,
         String error,
         List<Integer> owners,

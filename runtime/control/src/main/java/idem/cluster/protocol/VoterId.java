@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * A voter's identity in Raft. A seat that has left the group never returns to it.
+ * A voter's identity in Raft. A replica that has left the group never returns to it.
  *
  * @param id the term of the leader that made it, a dash, and a name that is unique in that term
  */
@@ -20,7 +20,7 @@ public record VoterId(String id, Address address) {
 
     public VoterId {
         if (!isId(id)) {
-            throw new IllegalArgumentException("'" + id + "' does not name a seat");
+            throw new IllegalArgumentException("'" + id + "' does not name a replica");
         }
     }
 
@@ -28,12 +28,12 @@ public record VoterId(String id, Address address) {
         return new VoterId(term + "-" + Long.toHexString(random.nextLong()), address);
     }
 
-    /** Returns the seat that a recovered cluster begins with, which is none of the {@link #founding} ones. */
-    public static VoterId firstOfEra(Address address) {
+    /** Returns the replica that a recovered cluster begins with, which is none of the {@link #founding} ones. */
+    public static VoterId firstOfGeneration(Address address) {
         return new VoterId("0-" + MOST, address);
     }
 
-    /** Returns the seats that a cluster begins with: one on each host, unless all the founders share one. */
+    /** Returns the replicas that a cluster begins with: one on each host, unless all the founders share one. */
     public static List<VoterId> founding(ClusterConfig config) {
         Set<String> hosts = new HashSet<>();
         Set<Address> preferred = new LinkedHashSet<>();

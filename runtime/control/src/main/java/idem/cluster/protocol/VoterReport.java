@@ -1,8 +1,8 @@
 package idem.cluster.protocol;
 
 /**
- * What a seat's disk holds.
+ * What a replica's disk holds.
  *
  * @param current whether it has been running, or has caught up, since it last promised anything
  */
-public record VoterReport(long term, LogPosition log, VoterConfiguration seating, boolean current) {}
+public record VoterReport(long term, LogPosition log, VoterConfiguration configuration, boolean current) {}

@@ -84,7 +84,7 @@ public final class DiskInventory {
                 : RunState.submitted(
                                 locate(state.plan()),
                                 state.packs().stream().map(this::locate).toList(),
-                                state.course().shards().size())
+                                state.execution().shards().size())
                         .along(state.line())
                         .withInput(state.input().stream().map(this::locate).toList())
                         .withWiringInput(

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The {@link MissingNodeProbe} are called until it is too late for them to go on by themselves.
  *   <li>Every node enters a new {@link ClusterGeneration}, which ends its part in the old group.
- *   <li>One of them founds a group of one. The others join it, and are given seats as any spare node is.
+ *   <li>One of them founds a group of one. The others join it, and are given replicas as any spare node is.
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
  * </ol>
  *
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * but what had been deleted before, so a recovery that is cut short at any point can be made again.
  */
 public final class Recovery implements AutoCloseable {
-    /** Long enough for restarted seats to survey each other, to wait for the silent ones, and to hold an election. */
+    /** Long enough for restarted replicas to survey each other, to wait for the silent ones, and to hold an election. */
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(8);
 
     /** Grown timeouts may have to run out once for the old leader, and once each for an election that fails and one that does not. */
@@ -64,9 +64,9 @@ public final class Recovery implements AutoCloseable {
     private final Transport transport;
     private final Calls calls;
     private final Survivors survivors;
-    private final MissingNodeProbe absentees;
+    private final MissingNodeProbe missingNodeProbe;
     /** The latest that a node or the cluster's folder knows of. */
-    private final ClusterGeneration latestEra;
+    private final ClusterGeneration latestGeneration;
 
     private @Nullable Leader workingLeader;
 
@@ -89,12 +89,12 @@ public final class Recovery implements AutoCloseable {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");
         }
-        this.absentees = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
-        this.latestEra = noted.isAfter(survivors.latestEra()) ? noted : survivors.latestEra();
+        this.missingNodeProbe = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
+        this.latestGeneration = noted.isAfter(survivors.latestGeneration()) ? noted : survivors.latestGeneration();
         this.workingLeader = poll(
                         electionPatience(),
                         () -> status(survivors.nodes())
-                                .filter(status -> status.era().equals(latestEra)))
+                                .filter(status -> status.generation().equals(latestGeneration)))
                 .map(ClusterStatus::leader)
                 .orElse(null);
     }
@@ -105,12 +105,12 @@ public final class Recovery implements AutoCloseable {
         try {
             List<Address> nodes =
                     Stream.concat(config.founders().stream(), others.stream()).toList();
-            var first = new Recovery(transport, nodes, config.era());
+            var first = new Recovery(transport, nodes, config.generation());
             if (!first.missedAny()) {
                 return first;
             }
-            first.absentees.stop();
-            return new Recovery(transport, nodes, config.era());
+            first.missingNodeProbe.stop();
+            return new Recovery(transport, nodes, config.generation());
         } catch (IOException | InterruptedException | RuntimeException e) {
             transport.close();
             throw e;
@@ -150,7 +150,7 @@ public final class Recovery implements AutoCloseable {
         return ELECTION_PATIENCE.plusMillis(Math.min(ALLOWANCES_PER_ELECTION * allowanceMs, PATIENCE.toMillis()));
     }
 
-    /** A node has no port for a moment while it changes eras, as it may just when it is asked. */
+    /** A node has no port for a moment while it changes generations, as it may just when it is asked. */
     private boolean missedAny() {
         List<CompletableFuture<Reply>> replies = survivors.silent().stream()
                 .map(node -> send(node, new Request.Identify()))
@@ -170,18 +170,21 @@ public final class Recovery implements AutoCloseable {
     }
 
     private Report attempt(long lastKnownRun) throws IOException, InterruptedException {
-        ClusterGeneration era = needsNewGroup() ? latestEra.next() : latestEra;
+        ClusterGeneration generation = needsNewGroup() ? latestGeneration.next() : latestGeneration;
         List<Address> nodes = new ArrayList<>(survivors.nodes());
         if (needsNewGroup()) {
-            nodes.addAll(absentees.awaitLapse());
+            nodes.addAll(missingNodeProbe.awaitLapse());
         }
         List<Address> servers = serversAmong(nodes);
         awaitEach(
-                nodes, List.of(new Request.EnterEra(era)), where -> where.era().equals(era), "enter the new era");
-        Leader leader = workingLeader != null ? workingLeader : found(servers, era);
+                nodes,
+                List.of(new Request.EnterGeneration(generation)),
+                where -> where.generation().equals(generation),
+                "enter the new generation");
+        Leader leader = workingLeader != null ? workingLeader : found(servers, generation);
         // A node looks for its leader among the founders, of which none may be left.
-        List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterEra(era));
-        Predicate<Reply.Whereabouts> joined = where -> where.era().equals(era) && where.disk() >= 0;
+        List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterGeneration(generation));
+        Predicate<Reply.Whereabouts> joined = where -> where.generation().equals(generation) && where.disk() >= 0;
         awaitEach(nodes, invitation, joined, "join the control group");
 
         Survivors found = Survivors.find(
@@ -230,12 +233,12 @@ public final class Recovery implements AutoCloseable {
         return List.copyOf(replies.keySet());
     }
 
-    private Leader found(List<Address> servers, ClusterGeneration era) throws IOException, InterruptedException {
+    private Leader found(List<Address> servers, ClusterGeneration generation) throws IOException, InterruptedException {
         // At random, so that one bad disk does not spoil every attempt.
         Address founder = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
         return poll(
                         PATIENCE,
-                        () -> ask(founder, new Request.FoundGroup(era))
+                        () -> ask(founder, new Request.FoundGroup(generation))
                                 .flatMap(_ -> calls.findLeader(List.of(founder), TIMEOUT)
                                         .join()))
                 .orElseThrow(() -> cutShort(founder + " did not found a control group"));

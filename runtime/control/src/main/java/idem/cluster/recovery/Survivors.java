@@ -30,13 +30,13 @@ import java.util.stream.Stream;
 /**
  * The nodes that answer, and what their disks hold.
  *
- * @param eras of each node that answered
+ * @param generations of each node that answered
  * @param silent the other addresses that the cluster's folder, the operator or any disk names
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
  */
 public record Survivors(
-        Map<Address, ClusterGeneration> eras,
+        Map<Address, ClusterGeneration> generations,
         List<Address> silent,
         List<FoundRun> runs,
         QueuedRuns queued,
@@ -52,11 +52,11 @@ public record Survivors(
     /**
      * Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent.
      *
-     * @param queued what an earlier reading found in seats that may since have been set aside
+     * @param queued what an earlier reading found in replicas that may since have been set aside
      */
     static Survivors find(
             Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, QueuedRuns queued) {
-        Map<Address, ClusterGeneration> eras = new LinkedHashMap<>();
+        Map<Address, ClusterGeneration> generations = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
         findings.add(queued);
@@ -70,7 +70,7 @@ public record Survivors(
             replies.forEach((node, reply) -> {
                 if (reply.join() instanceof Reply.Inventory(Reply.Whereabouts where, DiskContents contents)
                         && wanted.test(where)) {
-                    eras.put(node, where.era());
+                    generations.put(node, where.generation());
                     findings.add(where.disk(), contents);
                     named.addAll(contents.nodes());
                     inventories.put(node, new Reply.Inventory(where, contents));
@@ -86,7 +86,7 @@ public record Survivors(
                 .max()
                 .orElse(0);
         return new Survivors(
-                eras, silent, findings.runs(), findings.queued(), findings.tombstones(), lastRun, unreadable);
+                generations, silent, findings.runs(), findings.queued(), findings.tombstones(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -127,10 +127,10 @@ public record Survivors(
         return unsound;
     }
 
-    /** A node that enters a new era sets its seats aside, so a later reading no longer comes upon their damage. */
+    /** A node that enters a new generation sets its replicas aside, so a later reading no longer comes upon their damage. */
     Survivors withDamageOf(Survivors earlier) {
         return new Survivors(
-                eras,
+                generations,
                 silent,
                 runs,
                 queued,
@@ -142,15 +142,15 @@ public record Survivors(
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(eras, silent, nextRuns, queued, tombstones, lastRun, unreadable);
+        return new Survivors(generations, silent, nextRuns, queued, tombstones, lastRun, unreadable);
     }
 
     public List<Address> nodes() {
-        return List.copyOf(eras.keySet());
+        return List.copyOf(generations.keySet());
     }
 
-    ClusterGeneration latestEra() {
-        return Collections.max(eras.values());
+    ClusterGeneration latestGeneration() {
+        return Collections.max(generations.values());
     }
 
     /** A large disk takes long to read, so a quick question first finds out whether anyone is there. */

@@ -133,7 +133,7 @@ public final class Confirmation {
     }
 
     private static String ownersOf(Side side, Roster roster) {
-        int[] nodes = IntStream.of(side.run().state().course().nodes())
+        int[] nodes = IntStream.of(side.run().state().execution().nodes())
                 .distinct()
                 .sorted()
                 .toArray();

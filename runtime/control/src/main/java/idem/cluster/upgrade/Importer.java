@@ -144,9 +144,9 @@ public final class Importer {
         attempt(root.resolve("mark"), file -> draft.convertMirrored(file, "Mark"));
         attempt(
                 root.resolve("control"),
-                seats -> Draft.list(seats).stream()
-                        .filter(seat -> seat.toFile().getName().matches("[0-9]{1,18}-[0-9a-f]{1,16}"))
-                        .forEach(seat -> attempt(seat, folder -> OldSeat.convert(folder, draft))));
+                replicas -> Draft.list(replicas).stream()
+                        .filter(replica -> replica.toFile().getName().matches("[0-9]{1,18}-[0-9a-f]{1,16}"))
+                        .forEach(replica -> attempt(replica, folder -> OldReplica.convert(folder, draft))));
         attempt(root.resolve("index"), file -> OldIndex.convert(file, draft));
     }
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * The stored records of one build, as the text files beside this class describe them.
  *
  * <pre>
- * Era(int number, long draw)             a record
+ * Generation(int number, long draw)             a record
  * Account(OPEN, SETTLED, AHEAD)          an enum
  * RunCommand(RunCommand.Cancel, ...)     a sealed interface
  * </pre>

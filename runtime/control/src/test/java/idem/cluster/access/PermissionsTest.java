@@ -67,8 +67,8 @@ class PermissionsTest {
                 SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived
                 OPERATOR Hold Retain Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode
-                NODE Allowance Inventory ReadBack EnterEra FoundGroup Unanswered AddTombstones Restore Listing Dispute
-                NODE EndRecovery Raft Survey TakeSeat Announce Identify Join Seated Leave SyncIndex UpdateIndex
+                NODE Allowance Inventory ReadBack EnterGeneration FoundGroup Unanswered AddTombstones Restore Listing Dispute
+                NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
                 """));
     }
@@ -102,7 +102,9 @@ class PermissionsTest {
         assertThat(reaches(Role.READER, WRITE)).isFalse();
         assertThat(reaches(Role.OPERATOR, write(new RetentionClass.Checkpoint(1, 1), null)))
                 .isFalse();
-        assertThat(reaches(Role.OPERATOR, write(WRITE.shelf(), new ResultLabel(1, ANNS, RunSerial.NONE, "losses"))))
+        assertThat(reaches(
+                        Role.OPERATOR,
+                        write(WRITE.retentionClass(), new ResultLabel(1, ANNS, RunSerial.NONE, "losses"))))
                 .isFalse();
     }
 
@@ -177,8 +179,8 @@ class PermissionsTest {
         return roles;
     }
 
-    private static BlobRequest.Write write(RetentionClass shelf, ResultLabel label) {
-        return new BlobRequest.Write(1, shelf, BLOB.sha256(), 1, 0, 0, label, SharedBytes.of(new byte[1], 0));
+    private static BlobRequest.Write write(RetentionClass retentionClass, ResultLabel label) {
+        return new BlobRequest.Write(1, retentionClass, BLOB.sha256(), 1, 0, 0, label, SharedBytes.of(new byte[1], 0));
     }
 
     private static boolean reaches(Role role, BlobRequest request) {

@@ -23,9 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HandshakeRepliesTest {
     private static final LogPosition OLD = new LogPosition(1, 10);
     private static final LogPosition COMMITTED = new LogPosition(2, 11);
-    private static final NodeReport NO_SEAT = new NodeReport(List.of(), CommitWatermark.NONE, LogPosition.EMPTY);
+    private static final NodeReport NO_REPLICA = new NodeReport(List.of(), CommitWatermark.NONE, LogPosition.EMPTY);
 
-    /** What became of one seat. */
+    /** What became of one replica. */
     private enum Fate {
         RUNNING,
         RESTARTED,
@@ -35,25 +35,25 @@ class HandshakeRepliesTest {
     }
 
     @Test
-    void aGroupIsBeingFoundedOnlyWhileNoSeatShowsAHistoryOrIsLost() {
-        VoterConfiguration seating = new VoterConfiguration(seats(0, 3), List.of());
-        List<VoterId> seats = seating.all();
-        VoterReport blank = new VoterReport(0, LogPosition.EMPTY, seating, false);
-        HandshakeReplies survey = surveyBy(seats.get(0), blank);
+    void aGroupIsBeingFoundedOnlyWhileNoReplicaShowsAHistoryOrIsLost() {
+        VoterConfiguration configuration = new VoterConfiguration(replicas(0, 3), List.of());
+        List<VoterId> replicas = configuration.all();
+        VoterReport blank = new VoterReport(0, LogPosition.EMPTY, configuration, false);
+        HandshakeReplies survey = surveyBy(replicas.get(0), blank);
         assertThat(survey.isOfNewGroup()).isTrue();
-        add(survey, seats.get(1), new VoterReport(1, OLD, seating, false));
+        add(survey, replicas.get(1), new VoterReport(1, OLD, configuration, false));
         assertThat(survey.isOfNewGroup()).isFalse();
 
-        HandshakeReplies bereft = surveyBy(seats.get(0), blank);
-        bereft.add(seats.get(1).address(), NO_SEAT);
+        HandshakeReplies bereft = surveyBy(replicas.get(0), blank);
+        bereft.add(replicas.get(1).address(), NO_REPLICA);
         assertThat(bereft.isOfNewGroup()).isFalse();
     }
 
-    /** Tries every quorum that could hold an entry, against every fate of every seat. */
+    /** Tries every quorum that could hold an entry, against every fate of every replica. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
     void aFloorCoversEveryCommittedEntryIfNoMajorityOfTheDisksIsStaleOrWiped(int size) {
-        VoterConfiguration seating = new VoterConfiguration(seats(0, size), List.of());
+        VoterConfiguration configuration = new VoterConfiguration(replicas(0, size), List.of());
         int floors = 0;
         for (int holders = 0; holders < 1 << size; holders++) {
             for (List<Fate> fates : fates(size)) {
@@ -63,7 +63,7 @@ class HandshakeRepliesTest {
                 boolean surveys = fates.getFirst() == Fate.RESTARTED || fates.getFirst() == Fate.STALE;
                 if (Integer.bitCount(holders) > size / 2 && damaged <= size / 2 && surveys) {
                     Optional<Fence.Floor> floor =
-                            survey(seating, holders, fates).floor();
+                            survey(configuration, holders, fates).floor();
                     floor.ifPresent(
                             found -> assertThat(found).as("%s", fates).isEqualTo(new Fence.Floor(2, COMMITTED)));
                     assertThat(floor.isPresent() || fates.contains(Fate.SILENT))
@@ -77,64 +77,64 @@ class HandshakeRepliesTest {
     }
 
     @Test
-    void anEmptyLogIsAWitnessUnlessItsSeatCouldHaveBeenFormattedOrMadeAgain() {
-        assertThat(floorWithOneLostSeatAndAnEmpty("1-a", 0, false)).contains(new Fence.Floor(2, COMMITTED));
-        assertThat(floorWithOneLostSeatAndAnEmpty("0-2", 0, false)).isEmpty();
-        assertThat(floorWithOneLostSeatAndAnEmpty("1-a", 0, true)).isEmpty();
+    void anEmptyLogIsAWitnessUnlessItsReplicaCouldHaveBeenFormattedOrMadeAgain() {
+        assertThat(floorWithOneLostReplicaAndAnEmpty("1-a", 0, false)).contains(new Fence.Floor(2, COMMITTED));
+        assertThat(floorWithOneLostReplicaAndAnEmpty("0-2", 0, false)).isEmpty();
+        assertThat(floorWithOneLostReplicaAndAnEmpty("1-a", 0, true)).isEmpty();
     }
 
     @Test
     void aFounderThatHasVotedIsAWitness() {
-        assertThat(floorWithOneLostSeatAndAnEmpty("0-2", 1, false)).contains(new Fence.Floor(2, COMMITTED));
+        assertThat(floorWithOneLostReplicaAndAnEmpty("0-2", 1, false)).contains(new Fence.Floor(2, COMMITTED));
     }
 
     @Test
     void fourOfFiveNeverSuffice() {
-        VoterConfiguration seating = new VoterConfiguration(seats(0, 5), List.of());
+        VoterConfiguration configuration = new VoterConfiguration(replicas(0, 5), List.of());
         HandshakeReplies survey = survey(
-                seating, 0b111, List.of(Fate.STALE, Fate.RESTARTED, Fate.SILENT, Fate.RESTARTED, Fate.RESTARTED));
+                configuration, 0b111, List.of(Fate.STALE, Fate.RESTARTED, Fate.SILENT, Fate.RESTARTED, Fate.RESTARTED));
         assertThat(survey.floor()).isEmpty();
-        survey.add(seating.seats().get(2).address(), NO_SEAT);
+        survey.add(configuration.replicas().get(2).address(), NO_REPLICA);
         assertThat(survey.floor()).isPresent();
     }
 
     @Test
     void aLaterConfigurationInAPeersLogMustBeSurveyedToo() {
-        VoterConfiguration old = new VoterConfiguration(seats(0, 3), List.of());
-        VoterConfiguration changing = new VoterConfiguration(seats(2, 5), seats(0, 3));
-        HandshakeReplies survey = surveyBy(old.seats().get(0), new VoterReport(1, OLD, old, false));
-        add(survey, old.seats().get(1), new VoterReport(1, OLD, old, false));
-        add(survey, old.seats().get(2), new VoterReport(2, COMMITTED, changing, false));
+        VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
+        VoterConfiguration changing = new VoterConfiguration(replicas(2, 5), replicas(0, 3));
+        HandshakeReplies survey = surveyBy(old.replicas().get(0), new VoterReport(1, OLD, old, false));
+        add(survey, old.replicas().get(1), new VoterReport(1, OLD, old, false));
+        add(survey, old.replicas().get(2), new VoterReport(2, COMMITTED, changing, false));
         assertThat(survey.floor()).isEmpty();
         assertThat(survey.silent()).hasSize(2);
     }
 
     @Test
-    void aMarkBeyondEveryLogKeepsTheGroupClosedThoughItsDiskHasNoSeat() {
-        VoterConfiguration old = new VoterConfiguration(seats(0, 3), List.of());
-        HandshakeReplies survey = surveyBy(old.seats().get(0), new VoterReport(1, OLD, old, false));
-        add(survey, old.seats().get(1), new VoterReport(1, OLD, old, false));
-        survey.add(old.seats().get(2).address(), new NodeReport(List.of(), CommitWatermark.NONE, COMMITTED));
+    void aMarkBeyondEveryLogKeepsTheGroupClosedThoughItsDiskHasNoReplica() {
+        VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
+        HandshakeReplies survey = surveyBy(old.replicas().get(0), new VoterReport(1, OLD, old, false));
+        add(survey, old.replicas().get(1), new VoterReport(1, OLD, old, false));
+        survey.add(old.replicas().get(2).address(), new NodeReport(List.of(), CommitWatermark.NONE, COMMITTED));
         assertThat(survey.floor()).isEmpty();
-        assertThat(survey.ahead()).containsExactly(old.seats().get(2).address());
+        assertThat(survey.ahead()).containsExactly(old.replicas().get(2).address());
     }
 
     @Test
-    void aSeatThatIsOnlyBeingFilledDoesNotRaiseTheFloor() {
-        VoterConfiguration old = new VoterConfiguration(seats(0, 3), List.of());
+    void aReplicaThatIsOnlyBeingFilledDoesNotRaiseTheFloor() {
+        VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
         HandshakeReplies survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
-        add(survey, seats(3, 4).getFirst(), new VoterReport(2, COMMITTED, old, true));
+        add(survey, replicas(3, 4).getFirst(), new VoterReport(2, COMMITTED, old, true));
         assertThat(survey.floor()).contains(new Fence.Floor(2, OLD));
     }
 
-    /** The leader may have ended the change, committed with the incoming seat alone, and then gone back. */
+    /** The leader may have ended the change, committed with the incoming replica alone, and then gone back. */
     @Test
-    void anIncomingSeatRaisesTheFloor() {
-        VoterConfiguration old = new VoterConfiguration(seats(0, 3), List.of());
-        VoterId incoming = seats(3, 4).getFirst();
+    void anIncomingReplicaRaisesTheFloor() {
+        VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
+        VoterId incoming = replicas(3, 4).getFirst();
         for (boolean elected : List.of(false, true)) {
             HandshakeReplies survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
-            var report = new VoterReport(2, COMMITTED, new VoterConfiguration(seats(0, 4), old.seats()), true);
+            var report = new VoterReport(2, COMMITTED, new VoterConfiguration(replicas(0, 4), old.replicas()), true);
             survey.add(incoming.address(), holding(new NodeReport.Held(incoming.id(), report, elected, false)));
             assertThat(survey.floor()).contains(new Fence.Floor(2, COMMITTED));
         }
@@ -143,16 +143,17 @@ class HandshakeRepliesTest {
     /** The operator is told again whenever this list changes. */
     @Test
     void theDisksThatAreAheadAreListedInOneOrderWhicheverAnswersFirst() {
-        List<VoterId> seats = seats(0, 3);
-        List<Address> others = List.of(seats.get(1).address(), seats.get(2).address());
+        List<VoterId> replicas = replicas(0, 3);
+        List<Address> others =
+                List.of(replicas.get(1).address(), replicas.get(2).address());
         HandshakeReplies survey =
-                surveyBy(seats.get(0), new VoterReport(1, OLD, new VoterConfiguration(seats, List.of()), false));
+                surveyBy(replicas.get(0), new VoterReport(1, OLD, new VoterConfiguration(replicas, List.of()), false));
         others.reversed().forEach(node -> survey.add(node, new NodeReport(List.of(), CommitWatermark.NONE, COMMITTED)));
         assertThat(survey.ahead()).isEqualTo(others);
     }
 
     @Test
-    void aFenceKeepsASeatOutOfOldTermsAndAwayFromShortLogs() {
+    void aFenceKeepsAReplicaOutOfOldTermsAndAwayFromShortLogs() {
         Fence fence = Fence.closed(System::nanoTime);
         assertThat(fence.admitsLeader(9)).isFalse();
         assertThat(fence.admitsCandidate(9, COMMITTED, true)).isFalse();
@@ -169,62 +170,63 @@ class HandshakeRepliesTest {
 
     @Test
     void aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery() {
-        VoterConfiguration seating = new VoterConfiguration(seats(0, 3), List.of());
-        List<VoterId> seats = seating.all();
+        VoterConfiguration configuration = new VoterConfiguration(replicas(0, 3), List.of());
+        List<VoterId> replicas = configuration.all();
         HandshakeReplies survey =
-                new HandshakeReplies(seats.get(0).address(), recovered(seats.get(0), seating, 3, 20), null);
-        survey.add(seats.get(1).address(), recovered(seats.get(1), seating, 3, 20));
-        survey.add(seats.get(2).address(), recovered(seats.get(2), seating, 5, 25));
+                new HandshakeReplies(replicas.get(0).address(), recovered(replicas.get(0), configuration, 3, 20), null);
+        survey.add(replicas.get(1).address(), recovered(replicas.get(1), configuration, 3, 20));
+        survey.add(replicas.get(2).address(), recovered(replicas.get(2), configuration, 5, 25));
 
         assertThat(survey.floor()).map(Fence.Floor::log).contains(new LogPosition(3, 30));
-        assertThat(survey.foreignDisks()).containsOnlyKeys(seats.get(2).address());
+        assertThat(survey.foreignDisks()).containsOnlyKeys(replicas.get(2).address());
     }
 
     /** The history's second leader, whose term is also its draw, ended a recovery at that version. */
-    private static NodeReport recovered(VoterId seat, VoterConfiguration seating, long draw, long version) {
+    private static NodeReport recovered(VoterId replica, VoterConfiguration configuration, long draw, long version) {
         var log = new LogPosition(draw, 30);
         var held = new NodeReport.Held(
-                seat.id(), new VoterReport(draw, log, seating, false), false, false, Set.of(1L, draw));
+                replica.id(), new VoterReport(draw, log, configuration, false), false, false, Set.of(1L, draw));
         return new NodeReport(
                 List.of(held), new CommitWatermark(log, draw, 30, new LeaderHistory.Point(draw, version)), log);
     }
 
-    private static Optional<Fence.Floor> floorWithOneLostSeatAndAnEmpty(String id, long term, boolean remade) {
-        List<VoterId> seats = Stream.concat(seats(0, 2).stream(), Stream.of(new VoterId(id, Address.loopback(2000))))
+    private static Optional<Fence.Floor> floorWithOneLostReplicaAndAnEmpty(String id, long term, boolean remade) {
+        List<VoterId> replicas = Stream.concat(
+                        replicas(0, 2).stream(), Stream.of(new VoterId(id, Address.loopback(2000))))
                 .toList();
-        HandshakeReplies survey =
-                surveyBy(seats.get(0), new VoterReport(2, COMMITTED, new VoterConfiguration(seats, List.of()), false));
-        survey.add(seats.get(1).address(), NO_SEAT);
+        HandshakeReplies survey = surveyBy(
+                replicas.get(0), new VoterReport(2, COMMITTED, new VoterConfiguration(replicas, List.of()), false));
+        survey.add(replicas.get(1).address(), NO_REPLICA);
         var empty = new VoterReport(term, LogPosition.EMPTY, new VoterConfiguration(List.of(), List.of()), false);
-        survey.add(seats.get(2).address(), holding(new NodeReport.Held(id, empty, false, remade)));
+        survey.add(replicas.get(2).address(), holding(new NodeReport.Held(id, empty, false, remade)));
         return survey.floor();
     }
 
-    private static NodeReport holding(NodeReport.Held seat) {
-        return new NodeReport(List.of(seat), CommitWatermark.NONE, LogPosition.EMPTY);
+    private static NodeReport holding(NodeReport.Held replica) {
+        return new NodeReport(List.of(replica), CommitWatermark.NONE, LogPosition.EMPTY);
     }
 
-    private static HandshakeReplies surveyBy(VoterId seat, VoterReport report) {
+    private static HandshakeReplies surveyBy(VoterId replica, VoterReport report) {
         return new HandshakeReplies(
-                seat.address(), holding(new NodeReport.Held(seat.id(), report, false, false)), null);
+                replica.address(), holding(new NodeReport.Held(replica.id(), report, false, false)), null);
     }
 
-    private static void add(HandshakeReplies survey, VoterId seat, VoterReport report) {
-        survey.add(seat.address(), holding(new NodeReport.Held(seat.id(), report, false, false)));
+    private static void add(HandshakeReplies survey, VoterId replica, VoterReport report) {
+        survey.add(replica.address(), holding(new NodeReport.Held(replica.id(), report, false, false)));
     }
 
-    private static HandshakeReplies survey(VoterConfiguration seating, int holders, List<Fate> fates) {
+    private static HandshakeReplies survey(VoterConfiguration configuration, int holders, List<Fate> fates) {
         IntFunction<VoterReport> report = i -> {
             LogPosition log = (holders >> i & 1) == 1 && fates.get(i) != Fate.STALE ? COMMITTED : OLD;
-            return new VoterReport(log.term(), log, seating, fates.get(i) == Fate.RUNNING);
+            return new VoterReport(log.term(), log, configuration, fates.get(i) == Fate.RUNNING);
         };
-        HandshakeReplies survey = surveyBy(seating.seats().getFirst(), report.apply(0));
+        HandshakeReplies survey = surveyBy(configuration.replicas().getFirst(), report.apply(0));
         for (int i = 1; i < fates.size(); i++) {
-            VoterId seat = seating.seats().get(i);
+            VoterId replica = configuration.replicas().get(i);
             if (fates.get(i) == Fate.WIPED) {
-                survey.add(seat.address(), NO_SEAT);
+                survey.add(replica.address(), NO_REPLICA);
             } else if (fates.get(i) != Fate.SILENT) {
-                add(survey, seat, report.apply(i));
+                add(survey, replica, report.apply(i));
             }
         }
         return survey;
@@ -240,7 +242,7 @@ class HandshakeRepliesTest {
                         .toList();
     }
 
-    private static List<VoterId> seats(int from, int to) {
+    private static List<VoterId> replicas(int from, int to) {
         return IntStream.range(from, to)
                 .mapToObj(i -> new VoterId("0-" + i, Address.loopback(1000 + i)))
                 .toList();

@@ -43,15 +43,15 @@ class HardStateCacheTest {
                     new PartnerFile(root, HERE, ClusterGeneration.FIRST),
                     new ReconfigurationMarkerFile(root, HERE, ClusterGeneration.FIRST),
                     new RestartMarkerFile(memory, CONFIG, HERE, ClusterGeneration.FIRST));
-            String seat = disk.found().getFirst();
+            String replica = disk.found().getFirst();
             var floor = new Fence.Floor(1, LOGGED);
             var mark = new WatermarkStore(disk, transport.loop());
-            new HardStateCache(disk, mark).promised(seat, floor);
+            new HardStateCache(disk, mark).promised(replica, floor);
             long renewedNs = disk.lease().renewedNs();
 
             mark.raiseAndSync(new CommitWatermark(LOGGED, 77, 6, LeaderHistory.Point.START));
 
-            assertThat(new HardStateCache(disk, new WatermarkStore(disk, transport.loop())).floorOf(seat))
+            assertThat(new HardStateCache(disk, new WatermarkStore(disk, transport.loop())).floorOf(replica))
                     .contains(floor);
             assertThat(disk.lease().renewedNs()).isEqualTo(renewedNs);
         }

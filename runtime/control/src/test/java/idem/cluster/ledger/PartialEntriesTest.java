@@ -34,8 +34,8 @@ class PartialEntriesTest {
             assertThat(ledger.runs().getFirst().state().committedEpoch()).isZero();
             ledger = LEDGERS.decode(LEDGERS.encode(ledger.apply(piece)));
         }
-        assertThat(ledger.runs().getFirst().state().course())
-                .isEqualTo(start.apply(commit).runs().getFirst().state().course());
+        assertThat(ledger.runs().getFirst().state().execution())
+                .isEqualTo(start.apply(commit).runs().getFirst().state().execution());
         assertThat(ledger.version()).isEqualTo(start.version() + pieces.size());
         assertThat(ledger.pieces().held()).isEmpty();
     }

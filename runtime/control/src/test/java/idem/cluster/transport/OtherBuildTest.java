@@ -21,7 +21,14 @@ class OtherBuildTest {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
         Hello ours = Hello.of(config, Lane.BULK, new Peer(null, 1));
         Hello theirs = new Hello(
-                ours.cluster(), ours.jdk(), "9.0.1", Protocol.VERSION + 1, Lane.BULK, ours.peer(), ours.era(), false);
+                ours.cluster(),
+                ours.jdk(),
+                "9.0.1",
+                Protocol.VERSION + 1,
+                Lane.BULK,
+                ours.peer(),
+                ours.generation(),
+                false);
         byte[] objection =
                 bytesOf(Frame.ofHandshake(Frame.Kind.TURNED_AWAY, Objects.requireNonNull(theirs.objectionTo(ours))));
         try (var node = new ServerSocket(config.founders().getFirst().port(), 8, InetAddress.getLoopbackAddress())) {

@@ -18,7 +18,7 @@ public final class BatchReceiver {
     private static final Cell[] NO_CELLS = {};
 
     private final ChannelTable channelTable;
-    private final BatchAssembler dispatch;
+    private final BatchAssembler assembler;
     private final Subscriptions subscriptions;
     private final Links links;
     private final Tracer tracer;
@@ -26,12 +26,12 @@ public final class BatchReceiver {
 
     public BatchReceiver(
             ChannelTable channelTable,
-            BatchAssembler dispatch,
+            BatchAssembler assembler,
             Subscriptions subscriptions,
             Links links,
             Tracer tracer) {
         this.channelTable = channelTable;
-        this.dispatch = dispatch;
+        this.assembler = assembler;
         this.subscriptions = subscriptions;
         this.links = links;
         this.tracer = tracer;
@@ -87,7 +87,7 @@ public final class BatchReceiver {
                 case BatchAssembler.SIGHTING -> channelTable.futures().hear(ObservedValues.Sighting.read(in));
                 case BatchAssembler.MARK -> channelTable.sendingEnds().hear(CatchUp.Mark.read(in));
                 case BatchAssembler.LEVEL -> channelTable.hearLevel(CatchUp.Mark.read(in));
-                case BatchAssembler.SIGN -> dispatch.receipt(fromShard, in.getInt());
+                case BatchAssembler.SIGN -> assembler.receipt(fromShard, in.getInt());
                 case BatchAssembler.RECEIPT -> channelTable.catchUp().hearReceipt(fromShard, in.getInt());
                 default -> throw new MalformedException("a batch holds an unknown note");
             }
@@ -98,7 +98,7 @@ public final class BatchReceiver {
     private void pin(int fromShard, WordCursor in) {
         for (Cell overdue :
                 subscriptions.take(Pin.read(in), fromShard, links.nodeOf(fromShard), channelTable.futures())) {
-            dispatch.give(fromShard, overdue);
+            assembler.give(fromShard, overdue);
         }
     }
 }

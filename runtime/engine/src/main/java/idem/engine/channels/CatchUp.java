@@ -12,7 +12,7 @@ import java.util.BitSet;
  * value is compared at its home, so here it is in doubt only until the home has signed for its hash.
  */
 public final class CatchUp {
-    private final BatchAssembler dispatch;
+    private final BatchAssembler assembler;
     private final BitSet unsignedHomes = new BitSet();
     private int doubtedChannels;
     private int epoch;
@@ -33,8 +33,8 @@ public final class CatchUp {
         }
     }
 
-    CatchUp(BatchAssembler dispatch) {
-        this.dispatch = dispatch;
+    CatchUp(BatchAssembler assembler) {
+        this.assembler = assembler;
     }
 
     public boolean isDone() {
@@ -45,7 +45,7 @@ public final class CatchUp {
     public void awaitReceipts(BitSet homes, int ownersEpoch) {
         epoch = ownersEpoch;
         unsignedHomes.or(homes);
-        unsignedHomes.stream().forEach(home -> dispatch.askReceipt(home, epoch));
+        unsignedHomes.stream().forEach(home -> assembler.askReceipt(home, epoch));
     }
 
     void hearReceipt(int home, int ofEpoch) {
@@ -57,7 +57,7 @@ public final class CatchUp {
     void doubt(Inbox inbox, int senderShard) {
         doubtedChannels += inbox.doubted ? 0 : 1;
         inbox.doubted = true;
-        dispatch.mark(senderShard, new Mark(inbox.channel(), inbox.received, inbox.hash));
+        assembler.mark(senderShard, new Mark(inbox.channel(), inbox.received, inbox.hash));
     }
 
     /** Takes the answer to a mark, which may be an old one. */

@@ -33,7 +33,7 @@ public final class ChannelTable implements Deliveries {
     private final int shard;
     private final LongToIntFunction shardOf;
     private final FutureTable futures;
-    private final BatchAssembler dispatch;
+    private final BatchAssembler assembler;
     private final long queueBudgetWords;
     private final LongSupplier nanoClock;
 
@@ -81,7 +81,7 @@ public final class ChannelTable implements Deliveries {
             LongToIntFunction shardOf,
             FutureTable futures,
             Blocks blocks,
-            BatchAssembler dispatch,
+            BatchAssembler assembler,
             long queueBudgetBytes,
             int threads,
             LongSupplier nanoClock) {
@@ -90,9 +90,9 @@ public final class ChannelTable implements Deliveries {
         this.shardOf = shardOf;
         this.futures = futures;
         this.blocks = blocks;
-        this.dispatch = dispatch;
+        this.assembler = assembler;
         queueBudgetWords = queueBudgetBytes / Integer.BYTES;
-        catchUp = new CatchUp(dispatch);
+        catchUp = new CatchUp(assembler);
         packedBlocks = new PackedBlocks(blocks);
         mergeRound = new MergeRound(blocks, queueBudgetWords, threads);
     }
@@ -271,7 +271,7 @@ public final class ChannelTable implements Deliveries {
             if (senderShard == shard) {
                 sendingEnds().halted(inbox.channel(), inbox.received);
             } else {
-                dispatch.halt(senderShard, inbox.channel(), inbox.received);
+                assembler.halt(senderShard, inbox.channel(), inbox.received);
             }
         }
     }
@@ -315,7 +315,7 @@ public final class ChannelTable implements Deliveries {
                 long slackNs = (long) (stepsLeft * (double) (nowNs - inbox.invitedNs));
                 inbox.invited = consumed + window;
                 inbox.invitedNs = nowNs;
-                dispatch.credit(senderShard, inbox.channel(), inbox.invited, slackNs);
+                assembler.credit(senderShard, inbox.channel(), inbox.invited, slackNs);
             }
         }
         return step;
@@ -326,7 +326,7 @@ public final class ChannelTable implements Deliveries {
         if (!inbox.replies) {
             // The sender's credit must always reach the point at which it is due more.
             inbox.invited = Math.max(Math.max(inbox.invited, inbox.received), inbox.creditAt + LEAST_WINDOW_WORDS / 2);
-            dispatch.credit(shardOf.applyAsInt(inbox.sender()), inbox.channel(), inbox.invited, 0);
+            assembler.credit(shardOf.applyAsInt(inbox.sender()), inbox.channel(), inbox.invited, 0);
         }
     }
 

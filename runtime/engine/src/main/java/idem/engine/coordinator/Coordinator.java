@@ -61,7 +61,7 @@ public final class Coordinator {
     private @Nullable EpochContext known;
 
     /** It differs from the state in which the epoch began by its fallbacks, which change without ending one. */
-    private @Nullable ExecutionState latestCourse;
+    private @Nullable ExecutionState latestExecution;
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
@@ -110,7 +110,7 @@ public final class Coordinator {
 
     /** Says whether the run has ended, and every shard has said how. */
     public synchronized boolean hasOutcome() {
-        return known != null && outcomes.parts() == known.course().shards().size();
+        return known != null && outcomes.parts() == known.execution().shards().size();
     }
 
     /** Call it only if it {@link #hasOutcome}. */
@@ -129,7 +129,7 @@ public final class Coordinator {
             return Optional.empty();
         }
         if (survey == null) {
-            survey = new HistorySurvey(known.course().shards().size(), untilUs);
+            survey = new HistorySurvey(known.execution().shards().size(), untilUs);
         }
         return survey.advance(known.state(), network, nanoClock.getAsLong());
     }
@@ -157,31 +157,34 @@ public final class Coordinator {
         }
 
         see(members, absent);
-        ExecutionState course = state.course();
-        latestCourse = course;
-        if (known == null || course.epoch() > known.epoch().number()) {
+        ExecutionState execution = state.execution();
+        latestExecution = execution;
+        if (known == null || execution.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null
-                    ? course.epoch()
+                    ? execution.epoch()
                     : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
-                    ? new Rebalancer(state.line(), course.shards().size(), pool.live(), nanoClock.getAsLong())
+                    ? new Rebalancer(state.line(), execution.shards().size(), pool.live(), nanoClock.getAsLong())
                     : known.rebalancer();
             boolean recovered =
-                    known != null && course.recoveries() > known.course().recoveries();
+                    known != null && execution.recoveries() > known.execution().recoveries();
             if (recovered) {
                 churn.recovered(nanoClock.getAsLong());
             }
-            if (recovered || course.committed() != termination.epoch()) {
+            if (recovered || execution.committed() != termination.epoch()) {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
             var views = new Views(
-                    state, pool.hosts(), !pool.away().isEmpty(), () -> rebalancer.spared(course.nodes(), pool.live()));
-            known = new EpochContext(state, new OpenEpoch(course), views, course.nodes(), rebalancer);
+                    state,
+                    pool.hosts(),
+                    !pool.away().isEmpty(),
+                    () -> rebalancer.spared(execution.nodes(), pool.live()));
+            known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
-            results.seeEpoch(course);
+            results.seeEpoch(execution);
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
             }
@@ -190,7 +193,7 @@ public final class Coordinator {
                 broadcaster.announce(views, previous, checkpointWanted);
             }
         }
-        if (spotChecks != null && !course.ended()) {
+        if (spotChecks != null && !execution.ended()) {
             spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
         decide(known);
@@ -206,7 +209,7 @@ public final class Coordinator {
             case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> {
                 mover.hear(known, published);
-                results.hear(node, published, known.course());
+                results.hear(node, published, known.execution());
             }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
@@ -221,7 +224,7 @@ public final class Coordinator {
                     survey.hear(soFar);
                 }
             }
-            case Report.CheckpointDeclined declined -> abandon(known.course(), declined.epoch());
+            case Report.CheckpointDeclined declined -> abandon(known.execution(), declined.epoch());
             case Report.CheckpointLost lost -> rollBack(known, lost.shard(), lost.incarnation(), false);
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
@@ -248,10 +251,10 @@ public final class Coordinator {
         return pool.progress();
     }
 
-    public synchronized Optional<BlockedReason> holdup() {
+    public synchronized Optional<BlockedReason> blockedReason() {
         long nowNs = nanoClock.getAsLong();
-        Optional<BlockedReason> withheld = results.holdup(nowNs);
-        return outage.holdup(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
+        Optional<BlockedReason> withheld = results.blockedReason(nowNs);
+        return outage.blockedReason(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
     }
 
     private void see(List<Member> members, List<Member> absent) {
@@ -309,8 +312,8 @@ public final class Coordinator {
             mover.recover(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
-        } else if (now.course().ended()) {
-            finish(now.course());
+        } else if (now.execution().ended()) {
+            finish(now.execution());
         } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
             commitSurvivors(now);
         } else if (now.epoch().isComplete()) {
@@ -323,9 +326,9 @@ public final class Coordinator {
         }
     }
 
-    private void finish(ExecutionState course) {
-        if (outcomes.parts() < course.shards().size()) {
-            outcomes.ask(course.shards(), network, nanoClock.getAsLong());
+    private void finish(ExecutionState execution) {
+        if (outcomes.parts() < execution.shards().size()) {
+            outcomes.ask(execution.shards(), network, nanoClock.getAsLong());
         } else if (mayFinish) {
             Outcome outcome = outcomes.outcome();
             proposer.attempt(() -> blobs.putDurable(
@@ -345,7 +348,7 @@ public final class Coordinator {
                 seemsOver || now.epoch().isUrgent() || (!yields && (churn.wantsCheckpoint() || scheduler.isDue(nowNs)));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
-        boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.course()));
+        boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
         boolean moving = mover.rebalance(now, mayMove, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);
@@ -353,8 +356,8 @@ public final class Coordinator {
     }
 
     /** Any change of owners ends an epoch. */
-    private static boolean movedSinceCommit(ExecutionState course) {
-        return course.epoch() > course.committed() + 1;
+    private static boolean movedSinceCommit(ExecutionState execution) {
+        return execution.epoch() > execution.committed() + 1;
     }
 
     private void callForCheckpoints(EpochContext now) {
@@ -416,14 +419,14 @@ public final class Coordinator {
         proposer.decide(new RunCommand.Commit(now.epoch().number(), now.epoch().layers(), verdict, ranMs));
     }
 
-    private void abandon(ExecutionState course, int checkpointEpoch) {
-        if (course.checkpointEpoch() == checkpointEpoch) {
-            proposer.decide(new RunCommand.Reassign(course.epoch(), List.of()));
+    private void abandon(ExecutionState execution, int checkpointEpoch) {
+        if (execution.checkpointEpoch() == checkpointEpoch) {
+            proposer.decide(new RunCommand.Reassign(execution.epoch(), List.of()));
         }
     }
 
     private void awaitCheckpoint(EpochContext now, Report.CheckpointAway away) {
-        ShardRecord shard = now.course().shards().get(away.shard());
+        ShardRecord shard = now.execution().shards().get(away.shard());
         if (shard.owner().incarnation() != away.incarnation()) {
             return;
         }
@@ -432,13 +435,13 @@ public final class Coordinator {
                 shard.checkpoint().stream()
                         .flatMap(layer -> layer.blob().holders().stream())
                         .toList());
-        if (latestCourse != null && outage.favoursStartingAfresh(latestCourse)) {
+        if (latestExecution != null && outage.favoursStartingAfresh(latestExecution)) {
             rollBack(now, away.shard(), away.incarnation(), false);
         }
     }
 
     private void awaitInitialState(EpochContext now, Report.InitialStateAway away) {
-        if (now.course().isCurrent(away.shard(), away.incarnation())) {
+        if (now.execution().isCurrent(away.shard(), away.incarnation())) {
             // Repair may have moved the blobs since they were submitted, so any node that is away may have them.
             await(BlockedReason.Lack.INITIAL_STATE, NodePool.disksOf(pool.away()));
         }
@@ -450,7 +453,7 @@ public final class Coordinator {
     }
 
     private void rollBack(EpochContext now, int shard, int incarnation, boolean afresh) {
-        if (!pool.admitted().isEmpty() && now.course().isCurrent(shard, incarnation)) {
+        if (!pool.admitted().isEmpty() && now.execution().isCurrent(shard, incarnation)) {
             mover.rollBack(now, afresh);
         }
     }

@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
  * @param rebalancer is handed on from epoch to epoch
  */
 record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, Rebalancer rebalancer) {
-    ExecutionState course() {
-        return state.course();
+    ExecutionState execution() {
+        return state.execution();
     }
 
     boolean isPlaced() {

@@ -57,12 +57,12 @@ final class Handovers {
         this.network = network;
     }
 
-    void begin(List<RunCommand.Move> moves, ExecutionState course, long nowNs) {
+    void begin(List<RunCommand.Move> moves, ExecutionState execution, long nowNs) {
         for (RunCommand.Move move : moves) {
             settling.add(move.shard());
             byShard.put(
                     move.shard(),
-                    new Handover(move, course.shards().get(move.shard()).owner()));
+                    new Handover(move, execution.shards().get(move.shard()).owner()));
         }
         beganNs = nowNs;
         ask(nowNs);
@@ -98,10 +98,14 @@ final class Handovers {
     }
 
     /** Forgets those that are done, or whose successor is no longer {@code able}, and repeats what may have been lost. */
-    void review(ExecutionState course, Set<Integer> able, long nowNs) {
+    void review(ExecutionState execution, Set<Integer> able, long nowNs) {
         byShard.values()
                 .removeIf(handover -> !able.contains(handover.move.node())
-                        || !course.shards().get(handover.move.shard()).owner().equals(handover.from));
+                        || !execution
+                                .shards()
+                                .get(handover.move.shard())
+                                .owner()
+                                .equals(handover.from));
         if (nowNs - askedNs >= ASK_AGAIN_NS) {
             ask(nowNs);
         }

@@ -30,16 +30,16 @@ final class HeapOverflows {
      * Hears that the nodes of some disks are {@code full}, and says whether another deal may be tried. It does not count against
      * the run while nodes are {@code away} that the run has not filled.
      */
-    boolean allowsDeal(ExecutionState course, Set<Integer> full, Set<Integer> away) {
-        if (course.committed() > dealtIn + EPOCHS_TO_FORGIVE) {
+    boolean allowsDeal(ExecutionState execution, Set<Integer> full, Set<Integer> away) {
+        if (execution.committed() > dealtIn + EPOCHS_TO_FORGIVE) {
             deals = 0;
             disks.clear();
         }
         disks.addAll(full);
-        if (course.epoch() >= dealtIn && disks.containsAll(away)) {
+        if (execution.epoch() >= dealtIn && disks.containsAll(away)) {
             deals++;
         }
-        dealtIn = course.epoch() + 1;
+        dealtIn = execution.epoch() + 1;
         return deals <= MOST_DEALS;
     }
 }

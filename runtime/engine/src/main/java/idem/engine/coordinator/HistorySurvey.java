@@ -38,7 +38,7 @@ public final class HistorySurvey {
     }
 
     Optional<Findings> advance(RunState state, Network network, long nowNs) {
-        List<ShardRecord> shards = state.course().shards();
+        List<ShardRecord> shards = state.execution().shards();
         parts.ask(shards, network, nowNs);
         return parts.parts() < shards.size()
                 ? Optional.empty()

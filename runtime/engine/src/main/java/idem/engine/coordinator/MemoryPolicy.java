@@ -49,8 +49,8 @@ final class MemoryPolicy {
      * @param awaitNodes is run if only the nodes that are away could make room
      */
     void hear(EpochContext now, int node, Report.OutOfMemory full, Runnable awaitNodes) {
-        ExecutionState course = now.course();
-        boolean current = course.shards().stream()
+        ExecutionState execution = now.execution();
+        boolean current = execution.shards().stream()
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
         byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
@@ -68,7 +68,7 @@ final class MemoryPolicy {
         Set<Integer> disks = NodePool.disksOf(all.stream()
                 .filter(member -> member.node() == node || member.former() == node)
                 .toList());
-        if (partedNow && overflows.allowsDeal(course, disks, NodePool.disksOf(pool.away()))) {
+        if (partedNow && overflows.allowsDeal(execution, disks, NodePool.disksOf(pool.away()))) {
             network.toHost(node, answer);
             mover.abandonMoves();
             mover.deal(now);

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 
 /** What the coordinator has heard in the open epoch. Losing it costs one round of reports. */
 final class OpenEpoch {
-    private final ExecutionState course;
+    private final ExecutionState execution;
     private final Set<Integer> owners = new HashSet<>();
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
@@ -35,14 +35,14 @@ final class OpenEpoch {
     private boolean crowded;
     private boolean begun;
 
-    OpenEpoch(ExecutionState course) {
-        this.course = course;
-        course.shards().forEach(shard -> owners.add(shard.owner().node()));
-        participants = course.shards().stream().filter(this::takesPart).count();
+    OpenEpoch(ExecutionState execution) {
+        this.execution = execution;
+        execution.shards().forEach(shard -> owners.add(shard.owner().node()));
+        participants = execution.shards().stream().filter(this::takesPart).count();
     }
 
     int number() {
-        return course.epoch();
+        return execution.epoch();
     }
 
     Set<Integer> owners() {
@@ -88,7 +88,7 @@ final class OpenEpoch {
 
     /** See {@link ExecutionState#checkpointEpoch}. */
     boolean isPartial() {
-        return course.checkpointEpoch() < number();
+        return execution.checkpointEpoch() < number();
     }
 
     /** Says whether any host is known to have begun its checkpoints. */
@@ -99,7 +99,7 @@ final class OpenEpoch {
     /** Says whether any shard that takes part in the checkpoints would be left in place by some moves. */
     boolean hasSurvivorsOf(List<RunCommand.Move> moves) {
         return moves.stream()
-                        .filter(move -> takesPart(course.shards().get(move.shard())))
+                        .filter(move -> takesPart(execution.shards().get(move.shard())))
                         .count()
                 < participants;
     }
@@ -111,7 +111,7 @@ final class OpenEpoch {
     boolean hasFrailLayer(Set<Integer> liveDisks) {
         return checkpoints.values().stream()
                 .flatMap(checkpoint -> checkpoint.layer().layers().stream())
-                .filter(layer -> layer.epoch() == course.checkpointEpoch())
+                .filter(layer -> layer.epoch() == execution.checkpointEpoch())
                 .map(layer -> layer.blob().holders())
                 .anyMatch(holders ->
                         holders.stream().filter(liveDisks::contains).count() < Math.max(1, holders.size() - 1));
@@ -119,10 +119,10 @@ final class OpenEpoch {
 
     /** Returns each shard's part in the commit of the complete epoch. */
     List<NewLayers> layers() {
-        return IntStream.range(0, course.shards().size())
-                .mapToObj(shard -> takesPart(course.shards().get(shard))
+        return IntStream.range(0, execution.shards().size())
+                .mapToObj(shard -> takesPart(execution.shards().get(shard))
                         ? Objects.requireNonNull(checkpoints.get(shard)).layer()
-                        : new NewLayers(course.shards().get(shard).checkpoint(), 0))
+                        : new NewLayers(execution.shards().get(shard).checkpoint(), 0))
                 .toList();
     }
 
@@ -177,14 +177,14 @@ final class OpenEpoch {
             Map<Integer, Integer> coresByNode, ToDoubleFunction<Report.Checkpoint> measure) {
         Map<Integer, Double> shares = new HashMap<>();
         for (Report.Checkpoint checkpoint : checkpoints.values()) {
-            int node = course.shards().get(checkpoint.shard()).owner().node();
+            int node = execution.shards().get(checkpoint.shard()).owner().node();
             shares.merge(node, measure.applyAsDouble(checkpoint) / coresByNode.getOrDefault(node, 1), Double::sum);
         }
         return shares.values().stream().mapToDouble(each -> each).summaryStatistics();
     }
 
     private boolean takesPart(ShardRecord shard) {
-        return shard.owner().incarnation() <= course.checkpointEpoch();
+        return shard.owner().incarnation() <= execution.checkpointEpoch();
     }
 
     private boolean isSealed() {
@@ -195,7 +195,7 @@ final class OpenEpoch {
     private void tellOfPins(Set<Integer> nodes, Network network) {
         Map<Integer, List<Integer>> shardsByNode = awaitingPins.stream()
                 .collect(Collectors.groupingBy(
-                        shard -> course.shards().get(shard).owner().node(), TreeMap::new, Collectors.toList()));
+                        shard -> execution.shards().get(shard).owner().node(), TreeMap::new, Collectors.toList()));
         shardsByNode.keySet().retainAll(nodes);
         shardsByNode.forEach(
                 (node, shards) -> network.toHost(node, new Direction.PinsArrived(number(), shards).toPacket()));

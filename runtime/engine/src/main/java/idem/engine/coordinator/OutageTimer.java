@@ -38,10 +38,11 @@ final class OutageTimer {
     }
 
     /** Says whether the wait for a checkpoint, of which it has just heard, has lasted long enough. */
-    boolean favoursStartingAfresh(ExecutionState course) {
-        long patienceNs = course.nextFallback()
-                .map(fallback -> (course.ranMs() - fallback.ranMs()) * 1_000_000)
-                .orElseGet(() -> Math.max(LEAST_PATIENCE_NS, course.ranMs() * 1_000_000));
+    boolean favoursStartingAfresh(ExecutionState execution) {
+        long patienceNs = execution
+                .nextFallback()
+                .map(fallback -> (execution.ranMs() - fallback.ranMs()) * 1_000_000)
+                .orElseGet(() -> Math.max(LEAST_PATIENCE_NS, execution.ranMs() * 1_000_000));
         return heardNs - sinceNs >= patienceNs;
     }
 
@@ -50,7 +51,7 @@ final class OutageTimer {
         disks.clear();
     }
 
-    Optional<BlockedReason> holdup(Supplier<Set<Integer>> disksAway, long nowNs) {
+    Optional<BlockedReason> blockedReason(Supplier<Set<Integer>> disksAway, long nowNs) {
         return lacks.stream()
                 .findFirst()
                 .filter(_ -> nowNs - heardNs <= LAPSE_NS)

@@ -42,9 +42,9 @@ final class ReplayGate {
         this.network = network;
     }
 
-    void see(ExecutionState course) {
+    void see(ExecutionState execution) {
         int latest = Owner.latestIncarnation(
-                course.shards().stream().map(ShardRecord::owner).toList());
+                execution.shards().stream().map(ShardRecord::owner).toList());
         if (latest > ownersEpoch) {
             ownersEpoch = latest;
             open = false;

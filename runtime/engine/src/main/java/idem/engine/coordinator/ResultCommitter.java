@@ -35,7 +35,7 @@ final class ResultCommitter {
     private final ReplayGate gate;
     private final SavedNames savedNames = new SavedNames();
 
-    /** When {@link #holdup} last found no result withheld. */
+    /** When {@link #blockedReason} last found no result withheld. */
     private long savingNs;
 
     /** How many chunks the first {@link #countedResults} have, beyond one each. */
@@ -62,9 +62,9 @@ final class ResultCommitter {
         receipts.see(results);
     }
 
-    /** Takes the course with which an epoch opens. A change of owners stops the saving of new results. */
-    void seeEpoch(ExecutionState course) {
-        gate.see(course);
+    /** Takes the execution with which an epoch opens. A change of owners stops the saving of new results. */
+    void seeEpoch(ExecutionState execution) {
+        gate.see(execution);
     }
 
     void hear(int node, Report.Status status, Set<Integer> owners) {
@@ -72,17 +72,17 @@ final class ResultCommitter {
     }
 
     /** Proposes to save what a shard has published, or has it wait. */
-    void hear(int node, Report.Published published, ExecutionState course) {
+    void hear(int node, Report.Published published, ExecutionState execution) {
         // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
         // A report that gets no answer is sent again, with its patterns.
-        if (!savedNames.learn(published.ordinals()) || published.incarnation() > course.epoch()) {
+        if (!savedNames.learn(published.ordinals()) || published.incarnation() > execution.epoch()) {
             return;
         }
         Optional<String> usurper = savedNames.usurper(published.ordinals(), saved());
         if (usurper.isPresent()) {
             proposer.decide(new RunCommand.Fail("a replay published " + usurper.get()
                     + " in place of one of the results that were saved" + RunState.EITHER_IS_WRONG));
-        } else if (course.isCurrent(published.shard(), published.incarnation())) {
+        } else if (execution.isCurrent(published.shard(), published.incarnation())) {
             saveIfAdmitted(node, published);
         }
     }
@@ -117,7 +117,7 @@ final class ResultCommitter {
     }
 
     /** Says so if every call for a long time has found results withheld. */
-    Optional<BlockedReason> holdup(long nowNs) {
+    Optional<BlockedReason> blockedReason(long nowNs) {
         savingNs = gate.isWithholding() ? savingNs : nowNs;
         return nowNs - savingNs > LONG_WITHHELD_NS
                 ? Optional.of(new BlockedReason(BlockedReason.Lack.AGREEMENT, List.of()))

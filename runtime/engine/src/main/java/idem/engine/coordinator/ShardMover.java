@@ -59,7 +59,7 @@ final class ShardMover {
     }
 
     void hear(EpochContext now, int node, Report.Standbys report) {
-        standbys.hear(node, report, now.course());
+        standbys.hear(node, report, now.execution());
     }
 
     void hear(EpochContext now, Report.Published published) {
@@ -80,8 +80,8 @@ final class ShardMover {
                 .filter(member -> !nodes.contains(member.node()))
                 .toList();
         if (!trusted.isEmpty()) {
-            ExecutionState course = now.course();
-            standbys.prepare(now.rebalancer().house(now.nodes(), trusted, standbys.successors(course)), course);
+            ExecutionState execution = now.execution();
+            standbys.prepare(now.rebalancer().house(now.nodes(), trusted, standbys.successors(execution)), execution);
         }
     }
 
@@ -93,7 +93,7 @@ final class ShardMover {
     /** Gives the shards their first owners. */
     void start(EpochContext now) {
         move(
-                now.course(),
+                now.execution(),
                 movesOf(
                         now.rebalancer()
                                 .start(pool.admitted(), now.state().packs().hashCode()),
@@ -105,7 +105,7 @@ final class ShardMover {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
-                now.course().epoch(),
+                now.execution().epoch(),
                 moves,
                 now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
@@ -119,24 +119,24 @@ final class ShardMover {
 
     /** Places every shard anew, among the nodes that are admitted now. */
     void deal(EpochContext now) {
-        move(now.course(), movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
+        move(now.execution(), movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
     }
 
     /** As {@link #deal}, and has the shards go back to the run's fallback or its beginning. */
     void rollBack(EpochContext now, boolean afresh) {
         List<RunCommand.Move> moves = movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
-        propose(new RunCommand.Reassign(now.course().epoch(), moves, false, afresh));
+        propose(new RunCommand.Reassign(now.execution().epoch(), moves, false, afresh));
     }
 
     /** Finds new owners for the shards of the nodes that are lost or set aside. */
     void evacuate(EpochContext now) {
-        move(now.course(), evacuation(now));
+        move(now.execution(), evacuation(now));
     }
 
     private List<RunCommand.Move> evacuation(EpochContext now) {
         return now
                 .rebalancer()
-                .house(now.nodes(), pool.admitted(), standbys.successors(now.course()))
+                .house(now.nodes(), pool.admitted(), standbys.successors(now.execution()))
                 .entrySet()
                 .stream()
                 .map(home -> new RunCommand.Move(
@@ -152,10 +152,10 @@ final class ShardMover {
         long nowNs = nanoClock.getAsLong();
         Set<Integer> shards = standbys.due(nowNs);
         if (!shards.isEmpty()) {
-            ExecutionState course = now.course();
+            ExecutionState execution = now.execution();
             standbys.name(
-                    now.rebalancer().successors(now.nodes(), pool.admitted(), shards, standbys.successors(course)),
-                    course,
+                    now.rebalancer().successors(now.nodes(), pool.admitted(), shards, standbys.successors(execution)),
+                    execution,
                     nowNs);
         }
     }
@@ -166,20 +166,21 @@ final class ShardMover {
      * @param mayBegin whether a new round of moves may begin
      */
     boolean rebalance(EpochContext now, boolean mayBegin, long nowNs) {
-        ExecutionState course = now.course();
+        ExecutionState execution = now.execution();
         if (handovers.areUnderWay()) {
-            handovers.review(course, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
+            handovers.review(
+                    execution, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
         } else if (handovers.haveSettled() && mayBegin) {
             handovers.begin(
                     movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
-                    course,
+                    execution,
                     nowNs);
         }
         List<RunCommand.Move> ready = handovers.due(nowNs);
         if (ready.isEmpty()) {
             return handovers.areImminent(nowNs);
         }
-        move(course, ready);
+        move(execution, ready);
         return true;
     }
 
@@ -189,8 +190,8 @@ final class ShardMover {
                 .toList();
     }
 
-    private void move(ExecutionState course, List<RunCommand.Move> moves) {
-        propose(new RunCommand.Reassign(course.epoch(), moves));
+    private void move(ExecutionState execution, List<RunCommand.Move> moves) {
+        propose(new RunCommand.Reassign(execution.epoch(), moves));
     }
 
     private void propose(RunCommand.Reassign command) {

@@ -30,20 +30,20 @@ final class Standbys {
         dueNs = nowNs;
     }
 
-    void hear(int node, Report.Standbys report, ExecutionState course) {
+    void hear(int node, Report.Standbys report, ExecutionState execution) {
         wanted.addAll(report.wanted());
         for (StandbyState.Id offer : report.held()) {
             Standby known = byShard.get(offer.shard());
-            if (isCurrent(offer, course)
-                    && (known == null || !isCurrent(known.offer, course) || known.offer.number() < offer.number())) {
+            if (isCurrent(offer, execution)
+                    && (known == null || !isCurrent(known.offer, execution) || known.offer.number() < offer.number())) {
                 byShard.put(offer.shard(), new Standby(node, offer));
             }
         }
     }
 
     /** Returns the successor of each shard that has one. */
-    Map<Integer, Integer> successors(ExecutionState course) {
-        byShard.values().removeIf(standby -> !isCurrent(standby.offer, course));
+    Map<Integer, Integer> successors(ExecutionState execution) {
+        byShard.values().removeIf(standby -> !isCurrent(standby.offer, execution));
         Map<Integer, Integer> nodes = new TreeMap<>();
         byShard.forEach((shard, standby) -> nodes.put(shard, standby.node));
         return nodes;
@@ -55,28 +55,28 @@ final class Standbys {
     }
 
     /** A shard that gets no answer asks again. */
-    void name(Map<Integer, Integer> nodesByShard, ExecutionState course, long nowNs) {
+    void name(Map<Integer, Integer> nodesByShard, ExecutionState execution, long nowNs) {
         nodesByShard.forEach((shard, node) -> {
-            var _ = expect(shard, node, course);
+            var _ = expect(shard, node, execution);
             network.toHost(
-                    course.shards().get(shard).owner().node(),
+                    execution.shards().get(shard).owner().node(),
                     new Direction.Successors(List.of(new StandbyAssignment(shard, node)), false).toPacket());
         });
         wanted.clear();
-        dueNs = nowNs + GAP_NS_PER_SHARD * course.shards().size();
+        dueNs = nowNs + GAP_NS_PER_SHARD * execution.shards().size();
     }
 
     /** Has nodes fetch the committed checkpoints of shards that are likely to be lost, unless they are their successors already. */
-    void prepare(Map<Integer, Integer> nodesByShard, ExecutionState course) {
+    void prepare(Map<Integer, Integer> nodesByShard, ExecutionState execution) {
         nodesByShard.forEach((shard, node) -> {
             Standby known = byShard.get(shard);
             if (known == null || known.node != node) {
                 var offer = new StandbyState(
-                        expect(shard, node, course),
-                        course.epoch(),
+                        expect(shard, node, execution),
+                        execution.epoch(),
                         false,
                         0,
-                        course.shards().get(shard).checkpoint(),
+                        execution.shards().get(shard).checkpoint(),
                         List.of());
                 network.toHost(node, new Direction.Prefetch(offer).toPacket());
             }
@@ -84,14 +84,14 @@ final class Standbys {
     }
 
     /** Takes a node to be a shard's successor, until some host reports otherwise. */
-    private StandbyState.Id expect(int shard, int node, ExecutionState course) {
+    private StandbyState.Id expect(int shard, int node, ExecutionState execution) {
         var id = new StandbyState.Id(
-                shard, course.shards().get(shard).owner().incarnation(), StandbyState.Id.BY_COORDINATOR);
+                shard, execution.shards().get(shard).owner().incarnation(), StandbyState.Id.BY_COORDINATOR);
         byShard.put(shard, new Standby(node, id));
         return id;
     }
 
-    private static boolean isCurrent(StandbyState.Id offer, ExecutionState course) {
-        return course.shards().get(offer.shard()).owner().incarnation() == offer.incarnation();
+    private static boolean isCurrent(StandbyState.Id offer, ExecutionState execution) {
+        return execution.shards().get(offer.shard()).owner().incarnation() == offer.incarnation();
     }
 }

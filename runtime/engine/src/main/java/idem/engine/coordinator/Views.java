@@ -42,7 +42,7 @@ final class Views {
         this.state = state;
         this.shortHanded = shortHanded;
         this.hosts = hosts;
-        dedicated = Dedication.nodesOf(state.line(), state.course().nodes(), hosts);
+        dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
         this.latestSpared = latestSpared;
         spared = latestSpared.get();
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
@@ -58,44 +58,45 @@ final class Views {
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
-        ExecutionState course = state.course();
+        ExecutionState execution = state.execution();
         Changes changes = changesBySince.computeIfAbsent(since, this::changesSince);
         List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
         List<BlobRef> packs = since == 0 ? state.packs() : List.of();
         var standing = new Direction.Standing(
-                course.epoch(),
-                course.committed(),
-                course.checkpointEpoch(),
+                execution.epoch(),
+                execution.committed(),
+                execution.checkpointEpoch(),
                 checkpointWanted,
-                course.slackWords(),
-                course.ended(),
+                execution.slackWords(),
+                execution.ended(),
                 reportGapNs);
 
         // An abandoned epoch's layers must go before the next are stored, or they could leave no room for any commit.
-        boolean followsAbandoned = checkpointWanted && course.checkpointEpoch() > course.committed() + 1;
+        boolean followsAbandoned = checkpointWanted && execution.checkpointEpoch() > execution.committed() + 1;
         Retention retention =
-                since <= course.committed() || followsAbandoned ? retentionOf(node) : Retention.EVERYTHING;
+                since <= execution.committed() || followsAbandoned ? retentionOf(node) : Retention.EVERYTHING;
         return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, spared);
     }
 
     /** A host that joined during this epoch tidies its disk later. */
     private Retention retentionOf(int node) {
         if (retentionsByNode.isEmpty()) {
-            Map<Integer, List<Long>> layersByDisk = layersByDisk(state.course());
+            Map<Integer, List<Long>> layersByDisk = layersByDisk(state.execution());
             for (Member host : hosts) {
                 long[] inUse = layersByDisk.getOrDefault(host.disk(), List.of()).stream()
                         .mapToLong(key -> key)
                         .sorted()
                         .toArray();
-                retentionsByNode.put(host.node(), new Retention(state.course().checkpointEpoch(), inUse));
+                retentionsByNode.put(
+                        host.node(), new Retention(state.execution().checkpointEpoch(), inUse));
             }
         }
         return retentionsByNode.getOrDefault(node, Retention.EVERYTHING);
     }
 
-    private static Map<Integer, List<Long>> layersByDisk(ExecutionState course) {
+    private static Map<Integer, List<Long>> layersByDisk(ExecutionState execution) {
         Map<Integer, List<Long>> layers = new HashMap<>();
-        course.layersInUse().forEach(layer -> {
+        execution.layersInUse().forEach(layer -> {
             long key = Retention.key(layer.epoch(), layer.blob().sha256());
             for (int disk : layer.blob().holders()) {
                 layers.computeIfAbsent(disk, _ -> new ArrayList<>()).add(key);
@@ -106,7 +107,7 @@ final class Views {
 
     private Changes changesSince(int since) {
         Map<Integer, List<Direction.Start>> startsByNode = new HashMap<>();
-        List<ShardRecord> shards = state.course().shards();
+        List<ShardRecord> shards = state.execution().shards();
         for (int shard = 0; shard < shards.size(); shard++) {
             Owner owner = shards.get(shard).owner();
             if (owner.incarnation() > since) {

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's link between the run loop and transformed code. The run loop calls a program's method plainly (not by
- * reflection), and then takes the continuation if the strand is {@link #suspending()}. Every other call from the runtime
+ * reflection), and then takes the continuation if the context is {@link #suspending()}. Every other call from the runtime
  * into a program, even to {@code toString()}, belongs between {@link #pin()} and {@link #unpin()}.
  *
- * <p>All runs share a thread, and an error can leave its strand in any state: near the end of the stack, even a {@code
+ * <p>All runs share a thread, and an error can leave its context in any state: near the end of the stack, even a {@code
  * finally} block may not run. So each slice goes between {@link #beginSlice} and {@link #endSlice}, which trust nothing.
  */
 public final class ContinuationContext {
@@ -58,16 +58,16 @@ public final class ContinuationContext {
     ContinuationContext() {}
 
     public static ContinuationContext current() {
-        return Thread.currentThread() instanceof ProgramThread thread ? thread.strand : OF_OTHER_THREADS.get();
+        return Thread.currentThread() instanceof ProgramThread thread ? thread.context : OF_OTHER_THREADS.get();
     }
 
-    /** Returns the calling thread's strand, with nothing left on it of whatever ran before. */
+    /** Returns the calling thread's context, with nothing left on it of whatever ran before. */
     public static ContinuationContext beginSlice(BooleanSupplier yieldTest, int quantum) {
-        ContinuationContext strand = current();
-        strand.endSlice();
-        strand.setYieldTest(yieldTest);
-        strand.setQuantum(quantum);
-        return strand;
+        ContinuationContext context = current();
+        context.endSlice();
+        context.setYieldTest(yieldTest);
+        context.setQuantum(quantum);
+        return context;
     }
 
     /** Lets go of all that a slice has left, however it ended. It allocates nothing. */
@@ -157,10 +157,10 @@ public final class ContinuationContext {
         return suspending;
     }
 
-    /** Ends a suspension, once the call into the program has returned, and leaves the strand free for other work. */
+    /** Ends a suspension, once the call into the program has returned, and leaves the context free for other work. */
     public Continuation takeContinuation() {
         if (!suspending) {
-            throw new IllegalStateException("the strand is not suspending, so it has no continuation");
+            throw new IllegalStateException("the context is not suspending, so it has no continuation");
         }
         Continuation continuation = saved.pourOnto(outer);
         outer = null;
@@ -176,7 +176,7 @@ public final class ContinuationContext {
      * Continues suspended frames one at a time, innermost first, handing each one's result or exception to the next. It
      * throws whatever the outermost method throws, checked or not. A machine's failure is handed to no frame.
      *
-     * @return the outermost method's result; null if that is void, or if the strand is suspending again
+     * @return the outermost method's result; null if that is void, or if the context is suspending again
      */
     public @Nullable Object resume(Continuation continuation, ResumePoints program) {
         outer = continuation;

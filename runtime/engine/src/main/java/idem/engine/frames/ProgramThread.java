@@ -4,7 +4,7 @@ import idem.verifier.program.Stacks;
 
 /** A thread with a stack for program code, on which {@link ContinuationContext#current()} is a field load. */
 public final class ProgramThread extends Thread {
-    final ContinuationContext strand = new ContinuationContext();
+    final ContinuationContext context = new ContinuationContext();
 
     public ProgramThread(Runnable task, String name) {
         super(null, task, name, Stacks.BYTES);
@@ -15,7 +15,7 @@ public final class ProgramThread extends Thread {
      * on when its kernel was compiled, so a simulation that did this could not be replayed from its seed.
      */
     public void allowKernels() {
-        strand.allowKernels();
+        context.allowKernels();
     }
 
     /**
@@ -23,6 +23,6 @@ public final class ProgramThread extends Thread {
      * put seconds between two of them. Any thread may call it.
      */
     public void nudge() {
-        strand.nudge();
+        context.nudge();
     }
 }

@@ -11,7 +11,7 @@
  *
  * <pre>{@code
  * Object value = price.get();
- * if (strand.suspending()) { save(total, price); return 0; }
+ * if (context.suspending()) { save(total, price); return 0; }
  * total += (Long) value;
  * }</pre>
  *

@@ -56,13 +56,13 @@ public final class CellWriter {
         return new CellWriter(_ -> AT_HOME, new ChainCuts(0));
     }
 
-    /** Makes a writer for a parcel of small values. */
-    static CellWriter forParcel() {
+    /** Makes a writer for a value batch of small values. */
+    static CellWriter forValueBatch() {
         return new CellWriter(_ -> AT_HOME, new ChainCuts(PARCEL_SPARE_WORDS));
     }
 
-    /** Makes a writer for the parcel that carries one large value. */
-    static CellWriter forParcelOf(FutureName carried) {
+    /** Makes a writer for the value batch that carries one large value. */
+    static CellWriter forValueBatchOf(FutureName carried) {
         return new CellWriter(
                 cell -> cell.name().equals(carried) && cell.isSettled() ? ATTACHED : AT_HOME,
                 new ChainCuts(PARCEL_SPARE_WORDS));

@@ -17,29 +17,35 @@ final class LargeValues {
 
     private long unaccountedBytes;
 
-    private record Kept(ValueBatch parcel, BitSet shards) {}
+    private record Kept(ValueBatch valueBatch, BitSet shards) {}
 
     /**
-     * Keeps a parcel for {@code shards}, and returns it with the copy of its value that the node has already, if any.
+     * Keeps a value batch for {@code shards}, and returns it with the copy of its value that the node has already, if any.
      *
      * @param atHome whether the value's home is on this node, and so accounts for the same array
      */
-    ValueBatch keep(ValueBatch parcel, BitSet shards, boolean atHome) {
-        FutureName name = parcel.names().getFirst();
+    ValueBatch keep(ValueBatch valueBatch, BitSet shards, boolean atHome) {
+        FutureName name = valueBatch.names().getFirst();
         Kept earlier = kept.get(name);
         var holders = (BitSet) shards.clone();
-        ValueBatch shared = parcel;
+        ValueBatch shared = valueBatch;
         if (earlier != null) {
             holders.or(earlier.shards);
-            int[] value = earlier.parcel.largeValue();
-            if (earlier.parcel.origin().equals(parcel.origin()) || Arrays.equals(value, parcel.largeValue())) {
+            int[] value = earlier.valueBatch.largeValue();
+            if (earlier.valueBatch.origin().equals(valueBatch.origin())
+                    || Arrays.equals(value, valueBatch.largeValue())) {
                 shared = new ValueBatch(
-                        parcel.origin(), parcel.names(), parcel.goodUntil(), parcel.contents(), value, parcel.chain());
+                        valueBatch.origin(),
+                        valueBatch.names(),
+                        valueBatch.goodUntil(),
+                        valueBatch.contents(),
+                        value,
+                        valueBatch.chain());
             }
         } else if (holders.isEmpty()) {
-            return parcel;
+            return valueBatch;
         } else if (!atHome) {
-            unaccountedBytes += Integer.BYTES * parcel.words();
+            unaccountedBytes += Integer.BYTES * valueBatch.words();
         }
         kept.put(name, new Kept(shared.withoutChain(), holders));
         return shared;
@@ -48,7 +54,7 @@ final class LargeValues {
     @Nullable
     ValueBatch find(FutureName name) {
         Kept found = kept.get(name);
-        return found == null ? null : found.parcel;
+        return found == null ? null : found.valueBatch;
     }
 
     void release(FutureName name, int shard) {

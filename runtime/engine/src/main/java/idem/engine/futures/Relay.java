@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * SUBSCRIPTION | home shard | names ...
- * VALUES       | count | nodes to pass it on to | parcel
+ * VALUES       | count | nodes to pass it on to | value batch
  * REFERRAL     | node | name    pass this large value on to that node; or, if it is the receiver, ask the home again
  * </pre>
  */
@@ -73,7 +73,7 @@ public final class Relay {
 
         boolean isFencedOff(ValueBatch.Origin origin);
 
-        void deliver(ValueBatch parcel, BitSet shards);
+        void deliver(ValueBatch valueBatch, BitSet shards);
     }
 
     public Relay(int self, Network network, Surroundings surroundings) {
@@ -91,17 +91,19 @@ public final class Relay {
         List<FutureName> fresh = new ArrayList<>();
         ValueBatch delivered = null;
         for (FutureName name : wanted) {
-            ValueBatch parcel = recent.containsKey(name) ? recent.get(name) : large.find(name);
-            if (parcel == null || parcel.goodUntil() < checkpointed || surroundings.isFencedOff(parcel.origin())) {
+            ValueBatch valueBatch = recent.containsKey(name) ? recent.get(name) : large.find(name);
+            if (valueBatch == null
+                    || valueBatch.goodUntil() < checkpointed
+                    || surroundings.isFencedOff(valueBatch.origin())) {
                 Set<Integer> shards = wantedBy.computeIfAbsent(name, _ -> new TreeSet<>());
                 if (shards.add(shard) && shards.size() == 1) {
                     fresh.add(name);
                 }
-            } else if (!parcel.equals(delivered)) {
+            } else if (!valueBatch.equals(delivered)) {
                 var only = new BitSet();
                 only.set(shard);
-                hand(parcel, only);
-                delivered = parcel;
+                hand(valueBatch, only);
+                delivered = valueBatch;
             }
         }
         subscribe(fresh);
@@ -133,18 +135,18 @@ public final class Relay {
         for (int left = in.getInt(); left > 0; left--) {
             below.add(in.getInt());
         }
-        ValueBatch parcel = ValueBatch.read(in);
-        spread(parcel, below);
-        deliver(parcel);
+        ValueBatch valueBatch = ValueBatch.read(in);
+        spread(valueBatch, below);
+        deliver(valueBatch);
     }
 
     /** Takes a REFERRAL packet. */
     public void receiveReferral(byte[] packet) {
         WordCursor in = new WordCursor(packet).seek(1);
         int node = in.getInt();
-        ValueBatch parcel = takeReferral(node, FutureName.read(in));
-        if (parcel != null) {
-            spread(parcel, List.of(node));
+        ValueBatch valueBatch = takeReferral(node, FutureName.read(in));
+        if (valueBatch != null) {
+            spread(valueBatch, List.of(node));
         }
     }
 
@@ -196,16 +198,16 @@ public final class Relay {
         return large.takeUnaccountedBytes();
     }
 
-    void spread(ValueBatch parcel, List<Integer> subscribers) {
+    void spread(ValueBatch valueBatch, List<Integer> subscribers) {
         List<Integer> nodes = subscribers.stream().filter(node -> node != self).toList();
-        boolean small = parcel.words() <= SMALL_WORDS;
-        List<Integer> rest = small && nodes.size() > 1 ? sendByFirstHops(parcel, nodes) : nodes;
+        boolean small = valueBatch.words() <= SMALL_WORDS;
+        List<Integer> rest = small && nodes.size() > 1 ? sendByFirstHops(valueBatch, nodes) : nodes;
         int branches = Math.min(rest.size(), small ? SMALL_FAN_OUT : LARGE_FAN_OUT);
         for (int branch = 0; branch < branches; branch++) {
-            sendDown(parcel, rest.subList(branch * rest.size() / branches, (branch + 1) * rest.size() / branches));
+            sendDown(valueBatch, rest.subList(branch * rest.size() / branches, (branch + 1) * rest.size() / branches));
         }
         if (nodes.size() < subscribers.size()) {
-            deliver(parcel);
+            deliver(valueBatch);
         }
     }
 
@@ -213,7 +215,7 @@ public final class Relay {
      * Has each subscriber serve those whose packets would pass through it anyway, so that the tree adds no hop to the
      * network's own. Returns the nodes that are left.
      */
-    private List<Integer> sendByFirstHops(ValueBatch parcel, List<Integer> nodes) {
+    private List<Integer> sendByFirstHops(ValueBatch valueBatch, List<Integer> nodes) {
         Set<Integer> rest = new LinkedHashSet<>(nodes);
         Map<Integer, List<Integer>> behind = new LinkedHashMap<>();
         for (int node : nodes) {
@@ -225,48 +227,48 @@ public final class Relay {
         behind.forEach((hop, below) -> {
             if (isOwner(hop) && rest.remove(hop)) {
                 below.removeIf(node -> !rest.remove(node));
-                send(parcel, hop, below);
+                send(valueBatch, hop, below);
             }
         });
         return List.copyOf(rest);
     }
 
     /** A node may have subscribed long before it failed, so only one that still owns shards is trusted to pass a value on. */
-    private void sendDown(ValueBatch parcel, List<Integer> subtree) {
+    private void sendDown(ValueBatch valueBatch, List<Integer> subtree) {
         for (int i = 0; i < subtree.size(); i++) {
             int node = subtree.get(i);
             if (isOwner(node)) {
-                send(parcel, node, subtree.subList(i + 1, subtree.size()));
+                send(valueBatch, node, subtree.subList(i + 1, subtree.size()));
                 return;
             }
-            send(parcel, node, List.of());
+            send(valueBatch, node, List.of());
         }
     }
 
-    private void send(ValueBatch parcel, int node, List<Integer> below) {
+    private void send(ValueBatch valueBatch, int node, List<Integer> below) {
         var out = new WordBuffer().putInt(PacketKind.VALUES.code()).putInt(below.size());
         below.forEach(out::putInt);
-        var sent = new Sent(node, parcel.toPacket(out));
-        if (parcel.words() <= RECENT_WORDS / RECENT_SENDS) {
+        var sent = new Sent(node, valueBatch.toPacket(out));
+        if (valueBatch.words() <= RECENT_WORDS / RECENT_SENDS) {
             remember(sent);
         }
         network.toHost(node, sent.packet);
     }
 
-    /** Returns the parcel, if it can be passed on now. */
+    /** Returns the value batch, if it can be passed on now. */
     private synchronized @Nullable ValueBatch takeReferral(int node, FutureName name) {
         if (node == self) {
             subscribe(wantedBy.containsKey(name) ? List.of(name) : List.of());
             return null;
         }
         ValueBatch kept = large.find(name);
-        ValueBatch parcel = kept == null || surroundings.isFencedOff(kept.origin()) ? null : kept;
-        if (parcel == null && wantedBy.containsKey(name)) {
+        ValueBatch valueBatch = kept == null || surroundings.isFencedOff(kept.origin()) ? null : kept;
+        if (valueBatch == null && wantedBy.containsKey(name)) {
             large.refer(name, node);
-        } else if (parcel == null) {
+        } else if (valueBatch == null) {
             refer(node, node, name);
         }
-        return parcel;
+        return valueBatch;
     }
 
     private synchronized void remember(Sent sent) {
@@ -276,57 +278,59 @@ public final class Relay {
         recentSends.addLast(sent);
     }
 
-    private void deliver(ValueBatch parcel) {
-        List<Integer> referred = deliverHere(parcel);
+    private void deliver(ValueBatch valueBatch) {
+        List<Integer> referred = deliverHere(valueBatch);
         if (!referred.isEmpty()) {
-            spread(parcel, referred);
+            spread(valueBatch, referred);
         }
     }
 
-    /** Returns the nodes that were referred here for the parcel. */
-    private synchronized List<Integer> deliverHere(ValueBatch parcel) {
-        if (surroundings.isFencedOff(parcel.origin())) {
+    /** Returns the nodes that were referred here for the value batch. */
+    private synchronized List<Integer> deliverHere(ValueBatch valueBatch) {
+        if (surroundings.isFencedOff(valueBatch.origin())) {
             // Whoever wants it has subscribed again.
             return List.of();
         }
-        valuesReceived += parcel.names().size();
+        valuesReceived += valueBatch.names().size();
         var shards = new BitSet();
-        for (FutureName name : parcel.names()) {
+        for (FutureName name : valueBatch.names()) {
             Set<Integer> wanting = wantedBy.remove(name);
             if (wanting != null) {
                 wanting.forEach(shards::set);
             }
         }
-        hand(parcel, shards);
-        if (parcel.isLarge()) {
-            return large.takeReferred(parcel.names().getFirst());
+        hand(valueBatch, shards);
+        if (valueBatch.isLarge()) {
+            return large.takeReferred(valueBatch.names().getFirst());
         }
-        if (parcel.goodUntil() == ValueBatch.FOR_EVER) {
-            remember(parcel.withoutChain());
+        if (valueBatch.goodUntil() == ValueBatch.FOR_EVER) {
+            remember(valueBatch.withoutChain());
         }
         return List.of();
     }
 
-    private void hand(ValueBatch parcel, BitSet shards) {
-        surroundings.deliver(parcel.isLarge() ? large.keep(parcel, shards, isAtHome(parcel, shards)) : parcel, shards);
+    private void hand(ValueBatch valueBatch, BitSet shards) {
+        surroundings.deliver(
+                valueBatch.isLarge() ? large.keep(valueBatch, shards, isAtHome(valueBatch, shards)) : valueBatch,
+                shards);
     }
 
     /** A host with no shard that wants it may not have its program or a view yet, and so can't tell. */
-    private boolean isAtHome(ValueBatch parcel, BitSet wanting) {
+    private boolean isAtHome(ValueBatch valueBatch, BitSet wanting) {
         return !wanting.isEmpty()
-                && surroundings.nodeOf(surroundings.homeShard(parcel.names().getFirst())) == self;
+                && surroundings.nodeOf(surroundings.homeShard(valueBatch.names().getFirst())) == self;
     }
 
-    private void remember(ValueBatch parcel) {
+    private void remember(ValueBatch valueBatch) {
         while (!recentOldestFirst.isEmpty()
                 && (recentWords > RECENT_WORDS || recentOldestFirst.size() >= RECENT_PARCELS)) {
             ValueBatch oldest = recentOldestFirst.removeFirst();
             recentWords -= oldest.contents().length;
             oldest.names().forEach(recent::remove);
         }
-        recentOldestFirst.addLast(parcel);
-        recentWords += parcel.contents().length;
-        parcel.names().forEach(name -> recent.put(name, parcel));
+        recentOldestFirst.addLast(valueBatch);
+        recentWords += valueBatch.contents().length;
+        valueBatch.names().forEach(name -> recent.put(name, valueBatch));
     }
 
     private void subscribe(List<FutureName> names) {

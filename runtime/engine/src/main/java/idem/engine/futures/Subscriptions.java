@@ -56,7 +56,7 @@ public final class Subscriptions implements FutureTable.Listener {
     /** This shard's indirect pins of its latest checkpoint, but for those that it has withdrawn. */
     private final Set<FutureName> withdrawable = new HashSet<>();
 
-    /** For each future whose parcel came too late, those that it mentioned, and the epoch after which they are pinned. */
+    /** For each future whose value batch came too late, those that it mentioned, and the epoch after which they are pinned. */
     private final Map<FutureName, Map<FutureName, Integer>> foreseen = new LinkedHashMap<>();
 
     private List<FutureName> keptAtCheckpoint = List.of();
@@ -141,19 +141,19 @@ public final class Subscriptions implements FutureTable.Listener {
         }
     }
 
-    /** Opens a parcel, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
-    public void receive(ValueBatch parcel, boolean fencedOff, int checkpointed, FutureTable table) {
-        if (!fencedOff && (checkpointed <= parcel.goodUntil() || wasForeseen(parcel))) {
-            Cell[] _ = table.absorb(new WordCursor(parcel.contents()), parcel.largeValue());
+    /** Opens a value batch, or asks for its futures again if it is too old. {@code checkpointed} is this shard's latest epoch. */
+    public void receive(ValueBatch valueBatch, boolean fencedOff, int checkpointed, FutureTable table) {
+        if (!fencedOff && (checkpointed <= valueBatch.goodUntil() || wasForeseen(valueBatch))) {
+            Cell[] _ = table.absorb(new WordCursor(valueBatch.contents()), valueBatch.largeValue());
         } else {
-            foresee(parcel, checkpointed);
-            parcel.names().forEach(this::released);
-            parcel.names().stream().filter(table::isWanted).forEach(this::wanted);
+            foresee(valueBatch, checkpointed);
+            valueBatch.names().forEach(this::released);
+            valueBatch.names().stream().filter(table::isWanted).forEach(this::wanted);
         }
-        keptBytes += parcel.isLarge() ? relay.takeUnaccountedBytes() : 0;
+        keptBytes += valueBatch.isLarge() ? relay.takeUnaccountedBytes() : 0;
     }
 
-    /** Lists the futures that this shard must pin for the sake of parcels that are on their way again. */
+    /** Lists the futures that this shard must pin for the sake of value batches that are on their way again. */
     public List<FutureName> foreseen(FutureTable table) {
         foreseen.keySet().removeIf(name -> !table.isWanted(name));
         return foreseen.values().stream()
@@ -322,11 +322,12 @@ public final class Subscriptions implements FutureTable.Listener {
         }
     }
 
-    private boolean wasForeseen(ValueBatch parcel) {
-        var pinnedAfter = parcel.isLarge() ? foreseen.get(parcel.names().getFirst()) : null;
+    private boolean wasForeseen(ValueBatch valueBatch) {
+        var pinnedAfter = valueBatch.isLarge() ? foreseen.get(valueBatch.names().getFirst()) : null;
         return pinnedAfter != null
-                && parcel.lacking().stream()
-                        .allMatch(name -> pinnedAfter.getOrDefault(name, ValueBatch.FOR_EVER) <= parcel.goodUntil());
+                && valueBatch.lacking().stream()
+                        .allMatch(
+                                name -> pinnedAfter.getOrDefault(name, ValueBatch.FOR_EVER) <= valueBatch.goodUntil());
     }
 
     private void send(List<Cell> cells, List<Integer> nodes, int checkpointed, byte[] chain) {

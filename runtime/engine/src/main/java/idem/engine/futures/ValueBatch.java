@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * Settled futures on their way from their home to the nodes that subscribed.
  *
- * @param goodUntil the latest checkpoint that a shard may have taken and still open it. A parcel can mention further,
+ * @param goodUntil the latest checkpoint that a shard may have taken and still open it. A value batch can mention further,
  *     unsettled futures, which nobody pins while it travels, so after a later epoch their homes may have forgotten them.
  *     A shard that has pinned them in all those epochs may open it all the same.
  * @param contents as {@link CellWriter} writes them
@@ -34,14 +34,14 @@ public record ValueBatch(
 
     /** Packs small values at a home whose latest checkpoint is that of epoch {@code checkpointed}. */
     static ValueBatch ofSmall(Origin origin, List<Cell> cells, int checkpointed, byte[] chain) {
-        return of(origin, cells, CellWriter.forParcel(), checkpointed, NO_LARGE_VALUE, chain);
+        return of(origin, cells, CellWriter.forValueBatch(), checkpointed, NO_LARGE_VALUE, chain);
     }
 
     static ValueBatch ofLarge(Origin origin, Cell cell, int checkpointed, byte[] chain) {
         return of(
                 origin,
                 List.of(cell),
-                CellWriter.forParcelOf(cell.name()),
+                CellWriter.forValueBatchOf(cell.name()),
                 checkpointed,
                 requireNonNull(cell.words),
                 chain);

@@ -77,7 +77,7 @@ final class Borrower {
         private final ShardEnvironment world;
         private final Borrowing tasks;
         private final TaskRunner runner;
-        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
+        private final ShardScheduler.Slot slot = scheduler.newSlot(() -> false);
         private long sliceEndNs;
 
         Job(TaskLoan.Out loan, ShardEnvironment world, boolean remote) {
@@ -101,7 +101,7 @@ final class Borrower {
                 loans.decrementAndGet();
                 results.complete(tasks.results());
             } else if (!closed) {
-                seat.execute(this::runSlice, new Demand(false, null, next));
+                slot.execute(this::runSlice, new Demand(false, null, next));
             }
         }
 
@@ -126,7 +126,7 @@ final class Borrower {
         }
 
         private boolean isSliceOver() {
-            return closed || world.nanoClock().getAsLong() - sliceEndNs >= 0 || seat.areUrgentlyWanted();
+            return closed || world.nanoClock().getAsLong() - sliceEndNs >= 0 || slot.areUrgentlyWanted();
         }
     }
 }

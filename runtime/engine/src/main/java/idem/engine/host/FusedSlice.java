@@ -126,7 +126,7 @@ final class FusedSlice implements FusedShards {
                     .bystander()
                     .hearFrom(new ValueBatch.Origin(sender.shard.index(), sender.runner.incarnation()));
         }
-        return member.shard.arrivals();
+        return member.shard.batchReceiver();
     }
 
     private void takeTurns() {

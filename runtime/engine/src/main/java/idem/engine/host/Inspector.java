@@ -37,7 +37,7 @@ final class Inspector {
             committedNs = nanoClock.getAsLong();
         }
         profile.add(runners.stream()
-                .map(ShardRunner::occupation)
+                .map(ShardRunner::coreActivity)
                 .filter(Objects::nonNull)
                 .toList());
     }
@@ -65,7 +65,7 @@ final class Inspector {
                         }
                     });
                     return new HostView(
-                            runners.size(), silent, tally.glance(), effort, ageMs, backlogBytes, backlogFull);
+                            runners.size(), silent, tally.objectSummary(), effort, ageMs, backlogBytes, backlogFull);
                 });
     }
 
@@ -75,7 +75,7 @@ final class Inspector {
         runner.send(shard -> {
             try {
                 if (!answer.isDone()) {
-                    answer.complete(shard.glance(coresByObject));
+                    answer.complete(shard.objectSummary(coresByObject));
                 }
             } catch (RuntimeException e) {
                 answer.completeExceptionally(e);

@@ -10,13 +10,13 @@ import java.util.Map;
 
 /** What a host knows of the run's epoch and of who owns which shard. The host changes it under its own lock, and any thread may read it. */
 final class Ownership {
-    private volatile RunView outlook = RunView.UNKNOWN;
+    private volatile RunView runView = RunView.UNKNOWN;
 
     /** It is replaced, and never changed. */
     private volatile BitSet ownerNodes = new BitSet();
 
     Direction.Standing standing() {
-        return outlook.standing();
+        return runView.standing();
     }
 
     int epoch() {
@@ -25,7 +25,7 @@ final class Ownership {
 
     /** Lists the owners by shard. It is empty until the first view. */
     List<Owner> owners() {
-        return outlook.owners();
+        return runView.owners();
     }
 
     boolean isOwner(int node) {
@@ -36,13 +36,13 @@ final class Ownership {
         return ownerNodes.cardinality();
     }
 
-    /** Works out the outlook that a view leads to, and changes nothing. */
+    /** Works out the {@link RunView} that a coordinator's view leads to, and changes nothing. */
     RunView after(Direction.Standing standing, Map<Integer, Owner> changes) {
         return new RunView(standing, changes.isEmpty() ? owners() : ownersAfter(changes));
     }
 
     void see(RunView next) {
-        outlook = next;
+        runView = next;
     }
 
     /** Notes which nodes own shards now, and returns those that no longer do. */

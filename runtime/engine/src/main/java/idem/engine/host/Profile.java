@@ -41,7 +41,7 @@ final class Profile {
 
     private <K> Map<K, Double> coresBy(Function<CoreActivity, K> key) {
         Map<K, Double> cores = new HashMap<>();
-        ticks.forEach(seen -> seen.forEach(occupation -> cores.merge(key.apply(occupation), 1.0, Double::sum)));
+        ticks.forEach(seen -> seen.forEach(coreActivity -> cores.merge(key.apply(coreActivity), 1.0, Double::sum)));
         cores.replaceAll((_, samples) -> samples / ticks.size());
         return cores;
     }

@@ -45,11 +45,11 @@ final class RelayEnvironment implements Relay.Surroundings {
     }
 
     @Override
-    public void deliver(ValueBatch parcel, BitSet shards) {
+    public void deliver(ValueBatch valueBatch, BitSet shards) {
         long cameNs = runClock.localNs();
         shards.stream()
                 .mapToObj(runners::get)
                 .filter(Objects::nonNull)
-                .forEach(runner -> runner.send(parcel.origin(), shard -> shard.receive(parcel, cameNs)));
+                .forEach(runner -> runner.send(valueBatch.origin(), shard -> shard.receive(valueBatch, cameNs)));
     }
 }

@@ -74,7 +74,7 @@ public final class RunHost implements AutoCloseable {
     private final Runners runners = new Runners();
     private final Ownership ownership = new Ownership();
     private final Lifecycle lifecycle = new Lifecycle();
-    private final CheckpointCosts expenses = new CheckpointCosts();
+    private final CheckpointCosts checkpointCosts = new CheckpointCosts();
 
     /** Why a view was only half adopted, if one was. The next tick takes it for a lack of memory. */
     private @Nullable OutOfMemoryError cutShort;
@@ -316,7 +316,7 @@ public final class RunHost implements AutoCloseable {
         counters.put("tasks_shared", sharing.tasksRun());
         counters.put("backlog_bytes", backlog.heldBytes());
         counters.put("future_values_received", relay.valuesReceived());
-        return expenses.addTo(counters);
+        return checkpointCosts.addTo(counters);
     }
 
     private LoadedProgram program() {
@@ -387,8 +387,7 @@ public final class RunHost implements AutoCloseable {
                 }
             }
             case Direction.OfferAgain again -> runners.tell(again.shard(), again.incarnation(), Shard::offerAgain);
-            case Direction.Inquire(int index, DeadlockProbe inquiry) ->
-                runners.tell(index, shard -> shard.pursue(inquiry));
+            case Direction.Inquire(int index, DeadlockProbe probe) -> runners.tell(index, shard -> shard.pursue(probe));
             case Direction.Poll(long number) -> {
                 if (reporter.hearPoll(number)) {
                     report();
@@ -517,7 +516,7 @@ public final class RunHost implements AutoCloseable {
     private final class Oversight implements ShardRunner.Overseer {
         @Override
         public void backlogChanged() {
-            expenses.held(backlog.heldBytes());
+            checkpointCosts.held(backlog.heldBytes());
         }
 
         @Override
@@ -546,12 +545,12 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void offered(long bytes, long snapshotNs) {
-            expenses.offered(bytes, snapshotNs);
+            checkpointCosts.offered(bytes, snapshotNs);
         }
 
         @Override
         public void wrote(long imageBytes, long batchBytes, long snapshotNs) {
-            expenses.wrote(imageBytes, batchBytes, snapshotNs);
+            checkpointCosts.wrote(imageBytes, batchBytes, snapshotNs);
         }
 
         @Override

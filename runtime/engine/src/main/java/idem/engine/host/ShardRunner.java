@@ -43,7 +43,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     private final int incarnation;
     private final ShardOrigin birth;
-    private final ShardScheduler.Seat workers;
+    private final ShardScheduler.Slot workers;
     private final TaskSharing.Sharer sharer;
     private final Throttle throttle;
     private final ShardStatus status = new ShardStatus();
@@ -97,7 +97,7 @@ final class ShardRunner implements Driver, Contention.Contender {
             Overseer overseer) {
         this.incarnation = incarnation;
         this.birth = birth;
-        workers = scheduler.newSeat(() -> dismissed || hasMail());
+        workers = scheduler.newSlot(() -> dismissed || hasMail());
         sharer = sharing.new Sharer(this);
         throttle = new Throttle(backlog, overseer);
         this.overseer = overseer;
@@ -239,9 +239,9 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** Says what the shard is using a core for, or null if it has none. */
     @Nullable
-    CoreActivity occupation() {
+    CoreActivity coreActivity() {
         Shard running = shard;
-        return running == null || worker == null ? null : running.occupation();
+        return running == null || worker == null ? null : running.coreActivity();
     }
 
     /** Describes the shard from outside, for when it does not get round to describing itself. */
@@ -249,7 +249,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         Thread thread = worker;
         var stack = new Throwable();
         stack.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
-        return new UnresponsiveShard(index, occupation(), Exceptions.location(stack));
+        return new UnresponsiveShard(index, coreActivity(), Exceptions.location(stack));
     }
 
     @Override

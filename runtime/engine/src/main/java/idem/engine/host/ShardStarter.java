@@ -27,7 +27,7 @@ final class ShardStarter {
     private final Network network;
     private final UncommittedBytes backlog;
     private final Consumer<String> outOfMemory;
-    private final FailoverAdmission shelter = new FailoverAdmission();
+    private final FailoverAdmission admission = new FailoverAdmission();
     private final RestoreLimiter restoreLimiter;
     private final long standbyBytes;
     private long shardsStarted;
@@ -54,12 +54,12 @@ final class ShardStarter {
 
     /** Any thread may call it. */
     void useRoom(SharedHeap room) {
-        shelter.useRoom(room);
+        admission.useRoom(room);
     }
 
     /** As {@link FailoverAdmission#sizeBytes}. Any thread may ask. */
     long shelteredBytes() {
-        return shelter.sizeBytes();
+        return admission.sizeBytes();
     }
 
     /** As {@link RestoreLimiter#passingBytes}. Any thread may ask. */
@@ -103,7 +103,7 @@ final class ShardStarter {
 
     void cancel(int shard) {
         stateFetcher.cancel(shard);
-        shelter.remove(shard);
+        admission.remove(shard);
     }
 
     Map<String, Long> counters() {
@@ -115,9 +115,9 @@ final class ShardStarter {
     }
 
     private void launchIfItFits(Direction.Start start, ShardRunner runner, RunView next) {
-        shelter.add(start.shard(), runner);
+        admission.add(start.shard(), runner);
         runner.send(_ -> {
-            if (shelter.mustGiveWay()) {
+            if (admission.mustGiveWay()) {
                 outOfMemory.accept(
                         "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make"
                                 + " the program keep less");

@@ -86,10 +86,10 @@ final class StateFetcher {
      * Starts a shard from a checkpoint, or as the wiring left it if that is empty. Says whether it found an interim
      * checkpoint here, and took that instead.
      */
-    boolean launch(int index, ShardRunner runner, RunView outlook, List<Layer> checkpoint) {
+    boolean launch(int index, ShardRunner runner, RunView runView, List<Layer> checkpoint) {
         Optional<StandbyState> interim = prefetches
                 .complete(index)
-                .filter(offer -> offer.canReplace(checkpoint, outlook.standing().committed()));
+                .filter(offer -> offer.canReplace(checkpoint, runView.standing().committed()));
         List<Layer> layers =
                 interim.map(StandbyState::layers).orElse(checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint);
         long replayNs = interim.map(StandbyState::replayNs).orElse(0L);
@@ -108,7 +108,7 @@ final class StateFetcher {
         var _ = world.thenAcceptBoth(
                 CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new)),
                 (surroundings, _) -> runner.launch(() -> {
-                    var shard = new Shard(index, outlook, surroundings, runner);
+                    var shard = new Shard(index, runView, surroundings, runner);
                     if (checkpoint.isEmpty() && interim.isEmpty()) {
                         shard.start(contents.getFirst().join());
                     } else {

@@ -53,7 +53,7 @@ final class ViewAdopter {
     record Followers(
             Bundler bundler,
             UncommittedBytes backlog,
-            PacketRouter switchboard,
+            PacketRouter router,
             Reporter reporter,
             Relay relay,
             Blobs blobs,
@@ -94,7 +94,7 @@ final class ViewAdopter {
                     .filter(owner -> owner.node() == node && owner.incarnation() <= checkpointEpoch)
                     .count());
         }
-        // Shards must see the outlook before any packet that is let through because of it.
+        // Shards must see the view before any packet that is let through because of it.
         runners.tellAll(shard -> shard.see(next));
         for (Direction.Start start : mine) {
             addRunner(start.shard(), next.owners().get(start.shard()).incarnation(), emptied);
@@ -108,7 +108,7 @@ final class ViewAdopter {
         followers.backlog.see(next.standing());
         recentShards.addAll(runners.shards());
         if (!changes.isEmpty()) {
-            followers.switchboard.follow(next.owners());
+            followers.router.follow(next.owners());
         }
         followers.reporter.see(view.standing());
         if (known == 0) {

@@ -10,7 +10,7 @@ import java.util.Comparator;
  */
 public record BlockedGroup(long objects, long queued, ObjectView example) {
     static final Comparator<BlockedGroup> WORST_FIRST = Comparator.comparing(
-                    (BlockedGroup stoppage) -> stoppage.example.doing() == ObjectActivity.HALTED)
+                    (BlockedGroup blockedGroup) -> blockedGroup.example.doing() == ObjectActivity.HALTED)
             .thenComparingLong(BlockedGroup::objects)
             .reversed()
             .thenComparing(BlockedGroup::example, ObjectView.DEEPEST_FIRST);

@@ -10,14 +10,14 @@ public record ObjectSummary(
         List<ClassView> classes,
         List<ObjectView> busiest,
         List<ObjectView> deepest,
-        List<BlockedGroup> stoppages,
+        List<BlockedGroup> blockedGroups,
         List<Awaited> awaited) {
     private static final double COMMON_SHARE = 0.02;
 
     public static ObjectSummary sum(List<ObjectSummary> parts) {
         var tally = new SummaryBuilder();
         parts.forEach(tally::add);
-        return tally.glance();
+        return tally.objectSummary();
     }
 
     /** Returns what a good share of the waiting objects wait for. When each waits for its neighbour, that is nothing. */

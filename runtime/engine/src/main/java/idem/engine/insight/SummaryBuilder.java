@@ -11,7 +11,7 @@ public final class SummaryBuilder {
     private final Map<String, ClassView> classes = new HashMap<>();
     private final TopK<ObjectView> busiest = new TopK<>(ObjectView.BUSIEST_FIRST);
     private final TopK<ObjectView> deepest = new TopK<>(ObjectView.DEEPEST_FIRST);
-    private final Map<BlockedGroup.Place, BlockedGroup> stoppages = new HashMap<>();
+    private final Map<BlockedGroup.Place, BlockedGroup> blockedGroups = new HashMap<>();
     private final Map<String, Long> waitersByCause = new HashMap<>();
 
     public void add(ObjectView object) {
@@ -28,12 +28,12 @@ public final class SummaryBuilder {
         }
     }
 
-    public void add(ObjectSummary glance) {
-        glance.classes().forEach(this::add);
-        glance.busiest().forEach(busiest::offer);
-        glance.deepest().forEach(deepest::offer);
-        glance.stoppages().forEach(this::add);
-        glance.awaited().forEach(awaited -> addWaiters(awaited.what(), awaited.waiters()));
+    public void add(ObjectSummary objectSummary) {
+        objectSummary.classes().forEach(this::add);
+        objectSummary.busiest().forEach(busiest::offer);
+        objectSummary.deepest().forEach(deepest::offer);
+        objectSummary.blockedGroups().forEach(this::add);
+        objectSummary.awaited().forEach(awaited -> addWaiters(awaited.what(), awaited.waiters()));
     }
 
     /** Credits a class with time. */
@@ -41,14 +41,14 @@ public final class SummaryBuilder {
         add(new ClassView(type, 0, 0, 0, 0, cores, 0, 0));
     }
 
-    public ObjectSummary glance() {
+    public ObjectSummary objectSummary() {
         var awaited = new TopK<>(Awaited.MOST_FIRST);
         waitersByCause.forEach((what, waiters) -> awaited.offer(new Awaited(what, waiters)));
         return new ObjectSummary(
                 classes.values().stream().sorted(ClassView.BUSIEST_FIRST).toList(),
                 busiest.ranking(),
                 deepest.ranking(),
-                stoppages.values().stream().sorted(BlockedGroup.WORST_FIRST).toList(),
+                blockedGroups.values().stream().sorted(BlockedGroup.WORST_FIRST).toList(),
                 awaited.ranking());
     }
 
@@ -56,8 +56,8 @@ public final class SummaryBuilder {
         classes.merge(view.type(), view, ClassView::plus);
     }
 
-    private void add(BlockedGroup stoppage) {
-        stoppages.merge(stoppage.place(), stoppage, BlockedGroup::plus);
+    private void add(BlockedGroup blockedGroup) {
+        blockedGroups.merge(blockedGroup.place(), blockedGroup, BlockedGroup::plus);
     }
 
     private void addWaiters(String cause, long waiters) {

@@ -10,7 +10,7 @@ final class InLink {
     /** Leaves time for the rest of a burst to come. */
     private static final long UNASKED_ACK_AFTER_NS = 150_000_000;
 
-    private final PacketBuffer burst;
+    private final PacketBuffer packetBuffer;
     private final Header.Route route;
     private final LingerEstimator slack = new LingerEstimator();
     private long taken;
@@ -22,10 +22,10 @@ final class InLink {
     private int round;
     private int roundOfLastGap = -1;
 
-    InLink(PacketBuffer burst, Header.Route route, long taken) {
+    InLink(PacketBuffer packetBuffer, Header.Route route, long taken) {
         this.taken = taken;
         ackedTaken = taken;
-        this.burst = burst;
+        this.packetBuffer = packetBuffer;
         this.route = route;
     }
 
@@ -93,7 +93,7 @@ final class InLink {
         Header.setInt(ack, Header.EPOCH, checkpointed);
         Header.setInt(ack, Header.GAP, gap ? 1 : 0);
         Header.setInt(ack, Header.LINGER, slack.lingerNs());
-        burst.add(route.peerOwner().node(), ack, lingerNs);
+        packetBuffer.add(route.peerOwner().node(), ack, lingerNs);
         ackedTaken = taken;
         owedSinceNs = OptionalLong.empty();
         // An ack that lingers must not stand in for one that the sender's window is waiting for.

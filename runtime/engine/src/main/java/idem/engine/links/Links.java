@@ -38,7 +38,7 @@ public final class Links {
     private final int shard;
     private final int incarnation;
     private final WriteCoalescer coalescer;
-    private final PacketBuffer burst;
+    private final PacketBuffer packetBuffer;
     private final Pages pages;
     private final int cores;
     private final LongSupplier nanoClock;
@@ -80,7 +80,7 @@ public final class Links {
         this.checkpointed = checkpointed;
         this.nanoClock = nanoClock;
         this.coalescer = coalescer;
-        burst = new PacketBuffer(shard, coalescer, runClock);
+        packetBuffer = new PacketBuffer(shard, coalescer, runClock);
         this.pages = pages;
         this.cores = cores;
         incarnation = owners.get(shard).incarnation();
@@ -168,12 +168,12 @@ public final class Links {
 
     /** Hands the network all that the other methods have sent. */
     public void flush() {
-        burst.flush(false);
+        packetBuffer.flush(false);
     }
 
     /** As {@link #flush}, and lets go of the other shards' packets that were waiting for this one's. */
     public void endTurn() {
-        burst.flush(true);
+        packetBuffer.flush(true);
         batchesPerTurn = batchesInTurn > 0 ? batchesInTurn : batchesPerTurn;
         batchesInTurn = 0;
     }
@@ -187,7 +187,7 @@ public final class Links {
     }
 
     public boolean hasUnflushed() {
-        return !burst.isEmpty();
+        return !packetBuffer.isEmpty();
     }
 
     /** Returns the number that the next batch to {@code receiver} will get. */
@@ -212,7 +212,7 @@ public final class Links {
             updateTimer(peer);
             return false;
         }
-        boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(burst, routeTo(peer), 0))
+        boolean next = incoming.computeIfAbsent(peer, _ -> new InLink(packetBuffer, routeTo(peer), 0))
                 .take(packet, bodyBytes, checkpointed);
         traffic.received(next ? bodyBytes : 0, nodeOf(peer) != nodeOf(shard));
         updateTimer(peer);
@@ -330,7 +330,7 @@ public final class Links {
         for (int i = 0; i < positions.length; i += 3) {
             int peer = (int) positions[i];
             if (owners.get(peer).incarnation() == positions[i + 1]) {
-                incoming.put(peer, new InLink(burst, routeTo(peer), positions[i + 2]));
+                incoming.put(peer, new InLink(packetBuffer, routeTo(peer), positions[i + 2]));
             }
         }
     }
@@ -420,7 +420,7 @@ public final class Links {
     private OutLink to(int peer) {
         OutLink link = outgoing.get(peer);
         if (link == null) {
-            link = new OutLink(burst, new Log(pages), routeTo(peer), cores);
+            link = new OutLink(packetBuffer, new Log(pages), routeTo(peer), cores);
             outgoing.put(peer, link);
         }
         return link;

@@ -29,7 +29,7 @@ final class OutLink {
     /** An ack is most often late because the cluster is overloaded, so each repeat of a probe waits twice as long. */
     private static final long LONGEST_PROBE_GAP_NS = 1_600_000_000;
 
-    private final PacketBuffer burst;
+    private final PacketBuffer packetBuffer;
     private final Log bytes;
     private final int windowBytes;
     private Header.Route route;
@@ -60,9 +60,9 @@ final class OutLink {
 
     private long coveredAtSeal;
 
-    OutLink(PacketBuffer burst, Log bytes, Header.Route route, int cores) {
+    OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, int cores) {
         windowBytes = WINDOW_BYTES * Math.min(cores, MOST_WINDOWS);
-        this.burst = burst;
+        this.packetBuffer = packetBuffer;
         this.bytes = bytes;
         this.route = route;
     }
@@ -157,7 +157,7 @@ final class OutLink {
     void probe(long probeLingerNs, long nowNs) {
         if (!isAcked()) {
             probedNs = nowNs;
-            burst.add(
+            packetBuffer.add(
                     node(),
                     route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart),
                     probeLingerNs);
@@ -299,7 +299,7 @@ final class OutLink {
 
     private void transmit(Logged batch, long packetLingerNs) {
         byte[] header = route.stamp(new byte[Header.BATCH_BYTES], PacketKind.BATCH, round, sent++, logStart);
-        burst.add(node(), header, batch.share(), packetLingerNs);
+        packetBuffer.add(node(), header, batch.share(), packetLingerNs);
         unackedBytes += batch.bytes();
     }
 

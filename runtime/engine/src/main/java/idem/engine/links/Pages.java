@@ -65,8 +65,8 @@ public final class Pages {
 
     /** Leaves to the collector the spare pages beyond so many bytes, the largest first. */
     public void keepAtMost(long bytes) {
-        for (int shelf = shelves.size() - 1; shelf >= 0 && spareBytes.get() > Math.max(0, bytes); ) {
-            shelf -= shelves.get(shelf).poll() == null ? 1 : 0;
+        for (int retentionClass = shelves.size() - 1; retentionClass >= 0 && spareBytes.get() > Math.max(0, bytes); ) {
+            retentionClass -= shelves.get(retentionClass).poll() == null ? 1 : 0;
         }
     }
 

@@ -47,7 +47,7 @@ final class Assignment {
     /** A node with less pressure than this is not what the run waits for, so the norm never falls below it. */
     private static final double CALM = 0.1;
 
-    private final PlacementProblem forecast;
+    private final PlacementProblem problem;
     private final List<List<Edge>> edges = new ArrayList<>();
     private final List<Set<Integer>> shardsByNode = new ArrayList<>();
     private final int[] nodeOf;
@@ -66,27 +66,26 @@ final class Assignment {
     private record Edge(int peer, double rate) {}
 
     /** Starts with each shard where it is. */
-    Assignment(PlacementProblem forecast) {
-        this.forecast = forecast;
-        nodeOf = forecast.shards().stream()
-                .mapToInt(PlacementProblem.Shard::node)
-                .toArray();
-        work = new double[forecast.nodes().size()];
+    Assignment(PlacementProblem problem) {
+        this.problem = problem;
+        nodeOf =
+                problem.shards().stream().mapToInt(PlacementProblem.Shard::node).toArray();
+        work = new double[problem.nodes().size()];
         heaviest = new double[work.length];
         bytes = new long[work.length];
-        links = new LinkLoads(forecast);
+        links = new LinkLoads(problem);
         looseRate = new double[work.length];
-        forecast.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
-        forecast.shards().forEach(_ -> edges.add(new ArrayList<>()));
+        problem.nodes().forEach(_ -> shardsByNode.add(new LinkedHashSet<>()));
+        problem.shards().forEach(_ -> edges.add(new ArrayList<>()));
         for (int shard = 0; shard < nodeOf.length; shard++) {
             if (nodeOf[shard] != NOWHERE) {
                 put(shard, nodeOf[shard]);
-                connect(shard, forecast.shards().get(shard).traffic());
+                connect(shard, problem.shards().get(shard).traffic());
             }
         }
         double cores =
-                forecast.nodes().stream().mapToInt(PlacementProblem.Node::cores).sum();
-        taskShare = forecast.lendableCores() / cores;
+                problem.nodes().stream().mapToInt(PlacementProblem.Node::cores).sum();
+        taskShare = problem.lendableCores() / cores;
         Arrays.setAll(
                 looseRate,
                 node -> 2 * looseRate[node] / Math.max(1, shardsOn(node).size()));
@@ -108,7 +107,7 @@ final class Assignment {
 
     /** Returns the share of its cores that a node would need, with {@code moreWork} than it has. */
     double share(int node, double moreWork) {
-        PlacementProblem.Node means = forecast.nodes().get(node);
+        PlacementProblem.Node means = problem.nodes().get(node);
         return (work[node] + moreWork) * means.slowness() / means.cores();
     }
 
@@ -136,7 +135,7 @@ final class Assignment {
     }
 
     double waiting() {
-        return crossing * forecast.waitSeconds();
+        return crossing * problem.waitSeconds();
     }
 
     double cost() {
@@ -144,17 +143,17 @@ final class Assignment {
     }
 
     boolean hasRoom(int node, long moreBytes) {
-        return bytes[node] + moreBytes <= forecast.nodes().get(node).roomBytes();
+        return bytes[node] + moreBytes <= problem.nodes().get(node).roomBytes();
     }
 
     /** Gives a node a shard that was nowhere. Its packets are not weighed. */
     void put(int shard, int node) {
         nodeOf[shard] = node;
         shardsByNode.get(node).add(shard);
-        work[node] += forecast.shards().get(shard).work();
-        heaviest[node] = Math.max(heaviest[node], forecast.shards().get(shard).cores());
-        bytes[node] += forecast.shards().get(shard).bytes();
-        links.add(node, forecast.shards().get(shard).bandwidth());
+        work[node] += problem.shards().get(shard).work();
+        heaviest[node] = Math.max(heaviest[node], problem.shards().get(shard).cores());
+        bytes[node] += problem.shards().get(shard).bytes();
+        links.add(node, problem.shards().get(shard).bandwidth());
     }
 
     /** Moves every shard to the node that has most of the work. Says whether they fit there, and would be worth weighing. */
@@ -184,7 +183,7 @@ final class Assignment {
     double heaviestComponent() {
         return groupsAmong(IntStream.range(0, nodeOf.length).boxed().toList()).stream()
                 .mapToDouble(group -> group.stream()
-                        .mapToDouble(shard -> forecast.shards().get(shard).cores())
+                        .mapToDouble(shard -> problem.shards().get(shard).cores())
                         .sum())
                 .max()
                 .orElse(0);
@@ -234,8 +233,7 @@ final class Assignment {
 
     private double pressure(int node, double moreWork, double heaviestCores) {
         return Math.max(
-                share(node, moreWork),
-                heaviestCores * forecast.nodes().get(node).slowness());
+                share(node, moreWork), heaviestCores * problem.nodes().get(node).slowness());
     }
 
     private double power(int node, double moreWork, double heaviestCores) {
@@ -246,11 +244,11 @@ final class Assignment {
 
     /** A node often seems fast only because its own shards' steps have become cheaper, so newcomers don't count on it. */
     private double doubtOf(int node) {
-        return Math.max(1, 1 / forecast.nodes().get(node).slowness());
+        return Math.max(1, 1 / problem.nodes().get(node).slowness());
     }
 
     private double heaviestOf(Stream<Integer> shards) {
-        return shards.mapToDouble(shard -> forecast.shards().get(shard).cores())
+        return shards.mapToDouble(shard -> problem.shards().get(shard).cores())
                 .max()
                 .orElse(0);
     }
@@ -282,7 +280,7 @@ final class Assignment {
             this.shards = shards;
             from = nodeOf[shards.getFirst()];
             double stallSeconds = shards.stream()
-                    .mapToDouble(shard -> forecast.shards().get(shard).stallSeconds())
+                    .mapToDouble(shard -> problem.shards().get(shard).stallSeconds())
                     .max()
                     .orElse(0);
             stretch = 1 + STALL_PER_REPLAY * Math.max(0, stallSeconds - USUAL_STALL_SECONDS) / HORIZON_SECONDS;
@@ -292,7 +290,7 @@ final class Assignment {
                     ? heaviest[from]
                     : heaviestOf(shardsOn(from).stream().filter(shard -> !leaving.contains(shard)));
             for (int shard : shards) {
-                PlacementProblem.Shard needs = forecast.shards().get(shard);
+                PlacementProblem.Shard needs = problem.shards().get(shard);
                 double price = MARGIN * needs.work()
                         + (MOVE_SECONDS + MOVE_SECONDS_PER_BYTE * (double) needs.bytes()) / HORIZON_SECONDS;
                 pricedWorkByOrigin.merge(needs.node(), needs.work() + price, Double::sum);
@@ -318,7 +316,7 @@ final class Assignment {
 
         double costAfter(int to) {
             // Shards that are being gathered take their bytes off the links.
-            boolean fitsLink = forecast.waitSeconds() > 0 || links.hasRoom(to, bandwidth);
+            boolean fitsLink = problem.waitSeconds() > 0 || links.hasRoom(to, bandwidth);
             if (to == from || !hasRoom(to, stateBytes) || !fitsLink) {
                 return Double.POSITIVE_INFINITY;
             }
@@ -327,7 +325,7 @@ final class Assignment {
                             * root(others
                                     + power(from, -workOn(from), heaviestStaying)
                                     + power(to, workOn(to), heaviestOn(to)))
-                    + (crossing + rateWith(from) - rateWith(to)) * forecast.waitSeconds();
+                    + (crossing + rateWith(from) - rateWith(to)) * problem.waitSeconds();
         }
 
         void moveTo(int to) {

@@ -24,17 +24,17 @@ final class LinkLoads {
     private final double meanShare;
 
     /** Starts with every link empty. */
-    LinkLoads(PlacementProblem forecast) {
-        nodes = forecast.nodes();
+    LinkLoads(PlacementProblem problem) {
+        nodes = problem.nodes();
         loads = new Bandwidth[nodes.size()];
         Arrays.fill(loads, Bandwidth.NONE);
-        int usedCores = forecast.shards().stream()
+        int usedCores = problem.shards().stream()
                 .mapToInt(PlacementProblem.Shard::node)
                 .filter(node -> node != NOWHERE)
                 .distinct()
                 .map(node -> nodes.get(node).cores())
                 .sum();
-        Bandwidth total = forecast.shards().stream()
+        Bandwidth total = problem.shards().stream()
                 .map(PlacementProblem.Shard::bandwidth)
                 .reduce(Bandwidth.NONE, Bandwidth::plus);
         meanShare = total.cores() / Math.max(1, usedCores);

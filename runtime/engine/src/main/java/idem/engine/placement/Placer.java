@@ -54,17 +54,17 @@ final class Placer {
 
     private record Choice(Assignment.Departure departure, int to) {}
 
-    private Placer(PlacementProblem forecast) {
-        assignment = new Assignment(forecast);
-        waits = forecast.waitSeconds() > 0;
-        leastGain = WORTHWHILE / 2 * assignment.cost() / forecast.shards().size();
-        double usualWork = forecast.shards().stream()
+    private Placer(PlacementProblem problem) {
+        assignment = new Assignment(problem);
+        waits = problem.waitSeconds() > 0;
+        leastGain = WORTHWHILE / 2 * assignment.cost() / problem.shards().size();
+        double usualWork = problem.shards().stream()
                 .mapToDouble(PlacementProblem.Shard::work)
                 .average()
                 .orElse(0);
         idlestFirst = new TreeSet<>(byShare(assignment, usualWork));
         untried = new TreeSet<>(byShare(assignment, 0));
-        IntStream.range(0, forecast.nodes().size()).forEach(idlestFirst::add);
+        IntStream.range(0, problem.nodes().size()).forEach(idlestFirst::add);
     }
 
     /** Places a run of which nothing has been measured: each node gets a stretch of the line, and the rest are dealt. */
@@ -93,44 +93,44 @@ final class Placer {
      * Places the shards that are nowhere, the heaviest first, each on the node that has least to do. The run waits for
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
-    static int[] house(PlacementProblem forecast) {
-        return house(forecast, (_, _) -> 0, 0);
+    static int[] house(PlacementProblem problem) {
+        return house(problem, (_, _) -> 0, 0);
     }
 
     /**
      * As {@link #house}, with the caller's objections to each pair of a shard and a node, which count for less than memory. A node that
      * has little work, as after a cut, may take a few more shards. They must be replayed somewhere, so that evens the nodes without a move.
      */
-    static int[] house(PlacementProblem forecast, IntBinaryOperator objections) {
-        return house(forecast, objections, REFILLS_PER_CORE);
+    static int[] house(PlacementProblem problem, IntBinaryOperator objections) {
+        return house(problem, objections, REFILLS_PER_CORE);
     }
 
-    private static int[] house(PlacementProblem forecast, IntBinaryOperator objections, double refillsPerCore) {
-        var assignment = new Assignment(forecast);
-        List<Integer> homeless = IntStream.range(0, forecast.shards().size())
-                .filter(shard -> forecast.shards().get(shard).node() == NOWHERE)
+    private static int[] house(PlacementProblem problem, IntBinaryOperator objections, double refillsPerCore) {
+        var assignment = new Assignment(problem);
+        List<Integer> homeless = IntStream.range(0, problem.shards().size())
+                .filter(shard -> problem.shards().get(shard).node() == NOWHERE)
                 .boxed()
                 .sorted(Comparator.comparingDouble(
-                        shard -> -forecast.shards().get(shard).work()))
+                        shard -> -problem.shards().get(shard).work()))
                 .toList();
-        int cores = coresOf(forecast.nodes());
-        long[] quotas = forecast.nodes().stream()
+        int cores = coresOf(problem.nodes());
+        long[] quotas = problem.nodes().stream()
                 .mapToLong(node -> Math.ceilDiv((long) homeless.size() * node.cores(), cores))
                 .toArray();
         int[] housed = new int[quotas.length];
-        double meanShare = forecast.shards().stream()
+        double meanShare = problem.shards().stream()
                         .mapToDouble(PlacementProblem.Shard::work)
                         .sum()
                 / cores;
         for (int shard : homeless) {
-            PlacementProblem.Shard needs = forecast.shards().get(shard);
+            PlacementProblem.Shard needs = problem.shards().get(shard);
             int best = 0;
             int bestFlaws = Integer.MAX_VALUE;
             for (int node = 0; node < quotas.length; node++) {
                 boolean wantsMore = !needs.hub()
                         && assignment.share(node, needs.work()) <= meanShare
                         && housed[node] + 1
-                                <= refillsPerCore * forecast.nodes().get(node).cores();
+                                <= refillsPerCore * problem.nodes().get(node).cores();
                 boolean overloaded = !needs.hub() && assignment.share(node, 0) > MOST_SHARES * meanShare;
                 int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : NO_ROOM)
                         + (housed[node] < quotas[node] || wantsMore ? 0 : OVER_QUOTA)
@@ -150,9 +150,9 @@ final class Placer {
     }
 
     /** Lists the shards that should leave nodes whose links are overloaded, as a hub's is once it has joined a full node. */
-    static List<Integer> crowdingLinks(PlacementProblem forecast) {
-        var links = new LinkLoads(forecast);
-        List<PlacementProblem.Shard> shards = forecast.shards();
+    static List<Integer> crowdingLinks(PlacementProblem problem) {
+        var links = new LinkLoads(problem);
+        List<PlacementProblem.Shard> shards = problem.shards();
         shards.forEach(shard -> links.add(shard.node(), shard.bandwidth()));
         // Without a heavy hub, a link mostly seems overloaded because a replay has just sent its output again.
         var crowded = new BitSet();
@@ -181,8 +181,8 @@ final class Placer {
     }
 
     /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little. */
-    static int[] improve(PlacementProblem forecast) {
-        var placer = new Placer(forecast);
+    static int[] improve(PlacementProblem problem) {
+        var placer = new Placer(problem);
         Assignment assignment = placer.assignment;
         int[] before = assignment.nodes();
         double costBefore = assignment.cost();
@@ -190,7 +190,7 @@ final class Placer {
         placer.search();
         // Shards that seldom meet twice show few of their ties, so no small step leads to where none of them crosses.
         if (placer.waits) {
-            var together = new Assignment(forecast.withoutPackets());
+            var together = new Assignment(problem.withoutPackets());
             assignment =
                     together.gather() && together.cost() < (1 + WORTHWHILE) * assignment.cost() ? together : assignment;
         }

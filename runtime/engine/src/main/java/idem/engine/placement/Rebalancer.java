@@ -236,11 +236,11 @@ public final class Rebalancer {
             measure(nowNs);
         }
         List<Member> willing = willing(members);
-        PlacementProblem forecast = forecast(owners, owners, willing);
-        if (forecast.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            return moves(owners, Placer.house(forecast), willing);
+        PlacementProblem problem = problem(owners, owners, willing);
+        if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
+            return moves(owners, Placer.house(problem), willing);
         }
-        Map<Integer, Integer> relief = relieve(owners, willing, forecast);
+        Map<Integer, Integer> relief = relieve(owners, willing, problem);
         if (!relief.isEmpty()) {
             return relief;
         }
@@ -248,14 +248,14 @@ public final class Rebalancer {
             return Map.of();
         }
         // Shards are not brought together before their sizes are known, nor once that has misled.
-        var now = new Assignment(forecast);
+        var now = new Assignment(problem);
         waitSeconds = (sized || isGathered(owners))
                         && !outgrewNode
-                        && couldGather(new Assignment(forecast.withoutPackets()), willing)
+                        && couldGather(new Assignment(problem.withoutPackets()), willing)
                 ? nextWait(now, nowNs)
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
-        PlacementProblem relievable = isGathered(owners) ? forecast.withoutPackets() : forecast;
+        PlacementProblem relievable = isGathered(owners) ? problem.withoutPackets() : problem;
         Map<Integer, Integer> moves = moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
         balancedNs = moves.isEmpty() ? balancedNs : nowNs;
         return moves;
@@ -293,7 +293,7 @@ public final class Rebalancer {
     }
 
     /** Takes shards from the bottlenecks, and from nodes whose links are overloaded. */
-    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem forecast) {
+    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
         var dedication = new Dedication(line, willing.size());
         if (!dedication.isInForce() || outgrewNode) {
             return Map.of();
@@ -309,7 +309,7 @@ public final class Rebalancer {
                 }
             }
         }
-        Placer.crowdingLinks(forecast).forEach(shard -> staying[shard] = NOWHERE);
+        Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
         return Arrays.equals(owners, staying)
                 ? Map.of()
                 : moves(owners, choose(owners, staying, willing, Map.of()), willing);
@@ -356,7 +356,7 @@ public final class Rebalancer {
                 .toArray();
         var dedication = new Dedication(line, willing.size());
         Set<Integer> fastest = Speeds.fastestOf(willing);
-        return Placer.house(forecast(owners, staying, willing), (shard, position) -> {
+        return Placer.house(problem(owners, staying, willing), (shard, position) -> {
             int node = nodes[position];
             return node == prepared[shard]
                     ? 0
@@ -401,7 +401,7 @@ public final class Rebalancer {
     }
 
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
-    private PlacementProblem forecast(int[] present, int[] owners, List<Member> members) {
+    private PlacementProblem problem(int[] present, int[] owners, List<Member> members) {
         var dedication = new Dedication(line, members.size());
         Set<Integer> spared = outgrewNode ? Set.of() : Set.copyOf(spared(present, members));
         Map<Integer, Integer> positions = new HashMap<>();

@@ -65,7 +65,7 @@ public sealed interface Direction {
     record Prefetched(StandbyState.Id offer) implements Direction {}
 
     /** From one shard to the next that can answer it. */
-    record Inquire(int shard, DeadlockProbe inquiry) implements Direction {}
+    record Inquire(int shard, DeadlockProbe probe) implements Direction {}
 
     /** The nodes that the host may lend tasks to. */
     record Borrowers(List<Integer> nodes) implements Direction {

@@ -33,7 +33,7 @@ public record RunState(
         @Tag(2) BlobRef plan,
         @Tag(3) List<BlobRef> packs,
         @Tag(4) PlacementOrder line,
-        @Tag(5) ExecutionState course,
+        @Tag(5) ExecutionState execution,
         @Tag(6) List<SavedResult> results,
         @Tag(7) RunTrace trace,
         @Tag(8) @Nullable BlobRef outcome,
@@ -69,21 +69,44 @@ public record RunState(
 
     public RunState along(PlacementOrder firstLine) {
         return new RunState(
-                phase, plan, packs, firstLine, course, results, trace, outcome, error, openChunks, input, wiringInput);
+                phase,
+                plan,
+                packs,
+                firstLine,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                wiringInput);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
         return new RunState(
-                phase, plan, packs, line, course, results, nextTrace, outcome, error, openChunks, input, wiringInput);
+                phase,
+                plan,
+                packs,
+                line,
+                execution,
+                results,
+                nextTrace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                wiringInput);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
         return new RunState(
-                phase, plan, packs, line, course, results, trace, outcome, error, openChunks, chunks, wiringInput);
+                phase, plan, packs, line, execution, results, trace, outcome, error, openChunks, chunks, wiringInput);
     }
 
     public RunState withWiringInput(List<BlobRef> blobs) {
-        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, openChunks, input, blobs);
+        return new RunState(
+                phase, plan, packs, line, execution, results, trace, outcome, error, openChunks, input, blobs);
     }
 
     /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
@@ -93,7 +116,7 @@ public record RunState(
                 nextPlan,
                 nextPacks,
                 nextLine,
-                course.restarted(shards),
+                execution.restarted(shards),
                 results,
                 trace,
                 outcome,
@@ -104,12 +127,12 @@ public record RunState(
     }
 
     public RunState withResults(List<SavedResult> nextResults) {
-        return with(course, nextResults);
+        return with(execution, nextResults);
     }
 
     /** Adds the results whose names are new. One that is known, but has no holder, takes that of the same bytes. */
     public RunState adding(List<SavedResult> more) {
-        return with(course, ResultList.of(results).adding(more));
+        return with(execution, ResultList.of(results).adding(more));
     }
 
     /** Changes the references to the results, the outcome and the input, which must go on naming the same bytes. */
@@ -123,7 +146,7 @@ public record RunState(
                 plan,
                 packs,
                 line,
-                course,
+                execution,
                 next,
                 trace,
                 outcome == null ? null : change.apply(outcome),
@@ -135,12 +158,12 @@ public record RunState(
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
     public RunState withoutOwners() {
-        return with(course.withoutOwners(), results);
+        return with(execution.withoutOwners(), results);
     }
 
     /** Gives the run the results and the end of one that has {@link #stopped}, and keeps its trace and its counts. */
     public RunState stoppedAs(RunState other) {
-        return with(course, other.results).stop(other.phase, other.outcome, other.error);
+        return with(execution, other.results).stop(other.phase, other.outcome, other.error);
     }
 
     /** Makes a run that has stopped, of which nothing else is left. */
@@ -177,17 +200,17 @@ public record RunState(
     }
 
     public int recoveries() {
-        return course.recoveries();
+        return execution.recoveries();
     }
 
     public long committedEpoch() {
-        return course.committed();
+        return execution.committed();
     }
 
     /** Returns the number of the node that runs a shard, or -1. */
     public int ownerOf(int shard) {
-        return shard < course.shards().size()
-                ? course.shards().get(shard).owner().node()
+        return shard < execution.shards().size()
+                ? execution.shards().get(shard).owner().node()
                 : -1;
     }
 
@@ -210,10 +233,10 @@ public record RunState(
 
     private RunState after(RunCommand command) {
         return switch (command) {
-            case RunCommand.Reassign reassign -> with(course.reassign(reassign), results);
-            case RunCommand.BeginFallback _ -> with(course.beginFallback(), results);
-            case RunCommand.SecureFallback secure -> with(course.secureFallback(secure), results);
-            case RunCommand.Commit commit -> with(course.commit(commit), results);
+            case RunCommand.Reassign reassign -> with(execution.reassign(reassign), results);
+            case RunCommand.BeginFallback _ -> with(execution.beginFallback(), results);
+            case RunCommand.SecureFallback secure -> with(execution.secureFallback(secure), results);
+            case RunCommand.Commit commit -> with(execution.commit(commit), results);
             case RunCommand.Save save -> save(save);
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
             case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
@@ -224,7 +247,7 @@ public record RunState(
     }
 
     private RunState save(RunCommand.Save command) {
-        if (!course.isCurrent(command.shard(), command.incarnation())) {
+        if (!execution.isCurrent(command.shard(), command.incarnation())) {
             return this;
         }
         ResultList known = ResultList.of(results);
@@ -242,7 +265,7 @@ public record RunState(
         List<BlobRef> nowSaved = command.results().stream()
                 .flatMap(result -> Objects.requireNonNull(next.named(result.name())).chunks().stream())
                 .toList();
-        return with(course, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
+        return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
     }
 
     /** Versions of the state share the map, so this takes logarithmic time for each chunk. */
@@ -254,16 +277,17 @@ public record RunState(
                     chunk.sha256(), open.getOrDefault(chunk.sha256(), chunk).alsoOn(chunk.holders()));
         }
         open = open.minusAll(removed.stream().map(BlobRef::sha256).toList());
-        return new RunState(phase, plan, packs, line, course, results, trace, outcome, error, open, input, wiringInput);
+        return new RunState(
+                phase, plan, packs, line, execution, results, trace, outcome, error, open, input, wiringInput);
     }
 
-    private RunState with(ExecutionState nextCourse, List<SavedResult> nextResults) {
+    private RunState with(ExecutionState nextExecution, List<SavedResult> nextResults) {
         return new RunState(
                 phase,
                 plan,
                 packs,
                 line,
-                nextCourse,
+                nextExecution,
                 nextResults,
                 trace,
                 outcome,
@@ -279,7 +303,7 @@ public record RunState(
                 plan,
                 List.of(),
                 PlacementOrder.EMPTY,
-                course.withoutShards(),
+                execution.withoutShards(),
                 List.copyOf(results),
                 trace,
                 finalOutcome,

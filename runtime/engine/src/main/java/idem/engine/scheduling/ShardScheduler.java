@@ -56,7 +56,7 @@ public final class ShardScheduler {
         BACKGROUND_TASKS
     }
 
-    private record Job(Seat seat, Runnable action, Demand demand, Purpose purpose) {
+    private record Job(Slot slot, Runnable action, Demand demand, Purpose purpose) {
         boolean isBefore(Job other) {
             if (purpose != other.purpose) {
                 return false;
@@ -98,8 +98,8 @@ public final class ShardScheduler {
     }
 
     /** Returns the workers as one shard sees them. While it {@code hasMail}, others may be waiting for its answers. */
-    public Seat newSeat(BooleanSupplier hasMail) {
-        return new Seat(hasMail);
+    public Slot newSlot(BooleanSupplier hasMail) {
+        return new Slot(hasMail);
     }
 
     /** Counts the workers for which this run has no turn, either queued or running. */
@@ -113,9 +113,9 @@ public final class ShardScheduler {
         lock.lock();
         try {
             job = waiting.isEmpty() ? background.remove().job : takeWaiting();
-            job.seat.queuedForTasks = false;
-            job.seat.purpose = job.purpose;
-            account = job.purpose == Purpose.OBJECTS ? job.seat.objectAccount : job.seat.taskAccount;
+            job.slot.queuedForTasks = false;
+            job.slot.purpose = job.purpose;
+            account = job.purpose == Purpose.OBJECTS ? job.slot.objectAccount : job.slot.taskAccount;
         } finally {
             lock.unlock();
         }
@@ -126,7 +126,7 @@ public final class ShardScheduler {
             unfinishedTurns.decrementAndGet();
         }
         if (job.purpose != Purpose.BACKGROUND_TASKS) {
-            account.charge(job.seat.priceOf(startNs, nanoClock.getAsLong() - startNs));
+            account.charge(job.slot.priceOf(startNs, nanoClock.getAsLong() - startNs));
         }
     }
 
@@ -147,13 +147,13 @@ public final class ShardScheduler {
     private void giveWay(Turn turn) {
         Job job = turn.job;
         boolean inPhase = job.purpose != Purpose.OBJECTS || job.demand.phase() != null;
-        Turn earliest = inPhase && job.seat.turnsGiven < MOST_TURNS_GIVEN ? earliestBefore(turn) : turn;
-        job.seat.turnsGiven = earliest == turn ? 0 : job.seat.turnsGiven + 1;
-        if (earliest != turn && !job.seat.hasMail.getAsBoolean()) {
+        Turn earliest = inPhase && job.slot.turnsGiven < MOST_TURNS_GIVEN ? earliestBefore(turn) : turn;
+        job.slot.turnsGiven = earliest == turn ? 0 : job.slot.turnsGiven + 1;
+        if (earliest != turn && !job.slot.hasMail.getAsBoolean()) {
             turn.job = earliest.job;
-            turn.job.seat.turnsGiven = 0;
+            turn.job.slot.turnsGiven = 0;
             earliest.job = job;
-            job.seat.swapAccountsWith(turn.job.seat, job.purpose);
+            job.slot.swapAccountsWith(turn.job.slot, job.purpose);
         }
     }
 
@@ -168,7 +168,7 @@ public final class ShardScheduler {
     }
 
     /** One shard's claim on the workers. It has at most one turn queued or running. */
-    public final class Seat {
+    public final class Slot {
         private final BooleanSupplier hasMail;
         private FairShares.Account objectAccount = shares.new Account();
         private FairShares.Account taskAccount = shares.new Account();
@@ -178,7 +178,7 @@ public final class ShardScheduler {
         private Purpose purpose = Purpose.OBJECTS;
         private volatile boolean queuedForTasks;
 
-        private Seat(BooleanSupplier hasMail) {
+        private Slot(BooleanSupplier hasMail) {
             this.hasMail = hasMail;
         }
 
@@ -315,14 +315,14 @@ public final class ShardScheduler {
 
         private Job withdraw() {
             for (Turn turn : waiting) {
-                if (turn.job.seat == this) {
+                if (turn.job.slot == this) {
                     waiting.remove(turn);
                     count(turn.job, -1);
                     return turn.job;
                 }
             }
             Turn turn = background.stream()
-                    .filter(each -> each.job.seat == this)
+                    .filter(each -> each.job.slot == this)
                     .findFirst()
                     .orElseThrow();
             background.remove(turn);
@@ -330,7 +330,7 @@ public final class ShardScheduler {
         }
 
         /** The time used goes with the place in the queue, so that a swap changes nobody else's share. */
-        private void swapAccountsWith(Seat other, Purpose of) {
+        private void swapAccountsWith(Slot other, Purpose of) {
             if (of == Purpose.OBJECTS) {
                 FairShares.Account own = objectAccount;
                 objectAccount = other.objectAccount;

@@ -45,7 +45,7 @@ public final class InitialState {
             List<Cell> mentioned = Arrays.stream(in.readLongs())
                     .mapToObj(number -> futures.named(new FutureName(ObjectIds.WIRING, number)))
                     .toList();
-            receiver.fromWiring = population.post().inbox(Channel.requests(ObjectIds.WIRING, receiver.id));
+            receiver.fromWiring = population.channelTable().inbox(Channel.requests(ObjectIds.WIRING, receiver.id));
             receiver.fromWiring.preload(method, arguments, future, mentioned);
         }
         for (int left = in.readInt(); left > 0; left--) {

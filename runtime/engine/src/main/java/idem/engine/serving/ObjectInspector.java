@@ -39,7 +39,7 @@ public final class ObjectInspector {
                     object.served,
                     queued(object)));
         }
-        return tally.glance();
+        return tally.objectSummary();
     }
 
     /** Names the object that is running. Any thread may ask, and then races with the shard: it is only a sample. */

@@ -39,7 +39,7 @@ public final class Population implements ChannelTable.Receivers {
     private final LoadedProgram program;
     private final ChannelTable channelTable;
     private final SendTable sends;
-    private final ChannelCollector sweeper;
+    private final ChannelCollector collector;
     private final FutureTable futures;
     private final Tracer tracer;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
@@ -71,14 +71,14 @@ public final class Population implements ChannelTable.Receivers {
             LoadedProgram program,
             ChannelTable channelTable,
             SendTable sends,
-            ChannelCollector sweeper,
+            ChannelCollector collector,
             FutureTable futures,
             Tracer tracer,
             long queueBytes) {
         this.program = program;
         this.channelTable = channelTable;
         this.sends = sends;
-        this.sweeper = sweeper;
+        this.collector = collector;
         this.futures = futures;
         this.tracer = tracer;
         var parts = new PartImages(futures);
@@ -207,7 +207,7 @@ public final class Population implements ChannelTable.Receivers {
         return counts;
     }
 
-    /** Adds an object, awake, with whatever inboxes the post already has for it. */
+    /** Adds an object, awake, with whatever inboxes the channel table already has for it. */
     ActiveObject add(long id, long[] senders) {
         Inbox[] inboxes = new Inbox[senders.length];
         for (int i = 0; i < senders.length; i++) {
@@ -271,7 +271,7 @@ public final class Population implements ChannelTable.Receivers {
         childMemory.rested(child);
         if (child.released && !isAlive(child.id)) {
             held.remove(child);
-            sweeper.retired(child.id, child.children);
+            collector.retired(child.id, child.children);
         }
     }
 
@@ -320,7 +320,7 @@ public final class Population implements ChannelTable.Receivers {
         return program;
     }
 
-    ChannelTable post() {
+    ChannelTable channelTable() {
         return channelTable;
     }
 

@@ -71,7 +71,7 @@ public final class PopulationImage {
         }
     }
 
-    /** Reads into an empty population, whose post is already restored. */
+    /** Reads into an empty population, whose channel table is already restored. */
     public static void read(Population population, Services services, ImageReader in) {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
         population.thrown = THROWN.decode(in.readBytes());

@@ -22,7 +22,7 @@ final class RunServer extends OpenRun {
 
     private final @Nullable TapeWriter tapes;
     private ActiveObject object;
-    private ContinuationContext strand = ContinuationContext.current();
+    private ContinuationContext context = ContinuationContext.current();
 
     /** How many requests the last {@link #serve} began, and who sent the last of them. */
     int served;
@@ -39,7 +39,7 @@ final class RunServer extends OpenRun {
     @Nullable
     Throwable serve(ActiveObject receiver, Inbox inbox, int mostRequests, ContinuationContext running) {
         object = receiver;
-        strand = running;
+        context = running;
         receiver.interrupted = false;
         open(inbox, mostRequests);
         if (inbox.isSorted() && array().length > MOST_CACHED_WORDS) {
@@ -74,7 +74,7 @@ final class RunServer extends OpenRun {
 
     @Override
     public boolean goesOnTo(int at) {
-        return hasRequestAt(at) && !object.interrupted && !strand.suspending();
+        return hasRequestAt(at) && !object.interrupted && !context.suspending();
     }
 
     private void recordServed(@Nullable ObjectRecording recording) {

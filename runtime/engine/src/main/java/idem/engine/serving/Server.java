@@ -68,7 +68,7 @@ public final class Server {
     /** A request that was suspended on top of another, until that one has been suspended too. */
     private @Nullable Suspended onTop;
 
-    private ContinuationContext strand = ContinuationContext.current();
+    private ContinuationContext context = ContinuationContext.current();
     private long steps;
     private long firstStepOfSlice;
     private int looksLeft;
@@ -89,7 +89,7 @@ public final class Server {
         this.sliceOver = sliceOver;
         turns = population.turns();
         runAhead = population.runAhead();
-        channelTable = population.post();
+        channelTable = population.channelTable();
         sends = population.sends();
         runs = new RunServer(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], population), services.tapes);
         roundTrip = roundTrips ? new RoundTrip(population.program().statics()) : null;
@@ -102,7 +102,7 @@ public final class Server {
 
     /** Runs objects until none can move or the slice is over. An error is the machine's failure, and ends the shard. */
     public void runSlice(int pollQuantum) {
-        strand = ContinuationContext.beginSlice(yieldTest, pollQuantum);
+        context = ContinuationContext.beginSlice(yieldTest, pollQuantum);
         outOfTime = false;
         looksLeft = LOOKS_BETWEEN_CLASSES;
         firstStepOfSlice = steps;
@@ -134,7 +134,7 @@ public final class Server {
             }
             runAhead.worked(population.tracer().lookedNs() - startNs);
         } finally {
-            strand.endSlice();
+            context.endSlice();
             Activity.enter(null);
         }
     }
@@ -163,7 +163,7 @@ public final class Server {
     private boolean shouldYield() {
         long lookedNs = population.tracer().lookedNs();
         outOfTime |= sliceOver.getAsBoolean();
-        strand.spacePolls(population.tracer().lookedNs() - lookedNs < Cohort.LOOK_INTERVAL_NS);
+        context.spacePolls(population.tracer().lookedNs() - lookedNs < Cohort.LOOK_INTERVAL_NS);
         return outOfTime || services.running().heldBy != null;
     }
 
@@ -302,8 +302,8 @@ public final class Server {
             return;
         }
         int most = onlyOne ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
-        Throwable failure = runs.serve(object, inbox, most, strand);
-        if (failure != null || strand.suspending()) {
+        Throwable failure = runs.serve(object, inbox, most, context);
+        if (failure != null || context.suspending()) {
             conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
         }
         if (runs.served > 1) {
@@ -336,7 +336,7 @@ public final class Server {
             failure = thrown;
         }
         entry.finish();
-        if (future >= 0 || failure != null || strand.suspending()) {
+        if (future >= 0 || failure != null || context.suspending()) {
             conclude(object, object.served, method, inbox.sender(), future, result, failure);
         }
     }
@@ -369,7 +369,7 @@ public final class Server {
         // Only a resumed request has no entry open. A round trip would replace the object under its running frames.
         services.shortcut = roundTrip == null ? shortcut : null;
         try {
-            result = strand.resume(request.frames(), population.program().resumePoints());
+            result = context.resume(request.frames(), population.program().resumePoints());
         } catch (Throwable thrown) {
             failure = thrown;
         }
@@ -396,13 +396,13 @@ public final class Server {
      */
     private Suspended.@Nullable Reason serveOnTop(ActiveObject object, long sender) {
         Inbox inbox = ServicePolicies.from(object, sender, channelTable);
-        if (inbox == null || inbox.isEmpty() || outOfTime || object.heldBy != null || !strand.canSuspend()) {
+        if (inbox == null || inbox.isEmpty() || outOfTime || object.heldBy != null || !context.canSuspend()) {
             return Suspended.Reason.SERVE;
         }
         Suspended beneath = object.suspended;
         object.suspended = null;
         services.shortcut = null;
-        strand.interpose(() -> serve(object, inbox, true));
+        context.interpose(() -> serve(object, inbox, true));
         services.shortcut = shortcut;
         onTop = object.suspended;
         object.suspended = beneath;
@@ -420,11 +420,11 @@ public final class Server {
             @Nullable Object result,
             @Nullable Throwable failure) {
         if (failure != null) {
-            strand.requireProgramsOwn(failure);
+            context.requireProgramsOwn(failure);
         }
-        if (strand.suspending()) {
+        if (context.suspending()) {
             object.suspended = new Suspended(
-                    strand.takeContinuation(),
+                    context.takeContinuation(),
                     number,
                     method,
                     sender,
@@ -511,7 +511,7 @@ public final class Server {
         child.name = entry.getString();
         child.history = Fold.words(Fold.of(0, BIRTH), entry.array(), entry.cursor(), entry.end());
         Throwable failure = null;
-        strand.pin();
+        context.pin();
         try {
             Object argument = population.program().values().read(entry);
             Object state = ((Function<@Nullable Object, ?>) constructor).apply(argument);
@@ -519,7 +519,7 @@ public final class Server {
         } catch (Throwable thrown) {
             failure = thrown;
         } finally {
-            strand.unpin();
+            context.unpin();
         }
         entry.finish();
         steps++;
@@ -549,20 +549,20 @@ public final class Server {
     }
 
     private String locate(Throwable thrown) {
-        strand.pin();
+        context.pin();
         try {
             return Exceptions.location(thrown);
         } finally {
-            strand.unpin();
+            context.unpin();
         }
     }
 
     private RequestFailedException describe(Throwable thrown) {
-        strand.pin();
+        context.pin();
         try {
             return Exceptions.summary(thrown);
         } finally {
-            strand.unpin();
+            context.unpin();
         }
     }
 }

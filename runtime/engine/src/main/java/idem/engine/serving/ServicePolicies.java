@@ -71,13 +71,13 @@ final class ServicePolicies {
     }
 
     private static long ask(Selective selective) {
-        ContinuationContext strand = ContinuationContext.current();
-        strand.pin();
+        ContinuationContext context = ContinuationContext.current();
+        context.pin();
         try {
             Sender sender = selective.nextSender();
             return sender == null || sender.id() < 0 ? ActiveObject.NOBODY : sender.id();
         } finally {
-            strand.unpin();
+            context.unpin();
         }
     }
 }

@@ -129,9 +129,9 @@ public final class Services extends Activity {
 
     @Override
     public boolean canWait() {
-        ContinuationContext strand = ContinuationContext.current();
-        strand.doubt();
-        return strand.canSuspend();
+        ContinuationContext context = ContinuationContext.current();
+        context.doubt();
+        return context.canSuspend();
     }
 
     @Override
@@ -235,7 +235,7 @@ public final class Services extends Activity {
     Stub reference(ActiveObject holder, long receiver, Protocol protocol, String name) {
         Channel channel = Channel.requests(holder.id, receiver);
         if (receiver == holder.id) {
-            holder.fromSelf = population.post().inbox(channel);
+            holder.fromSelf = population.channelTable().inbox(channel);
         }
         return population.sends().outbox(channel).reference(protocol, name);
     }
@@ -247,12 +247,12 @@ public final class Services extends Activity {
     }
 
     private void write(@Nullable Object value, WordList words) {
-        ContinuationContext strand = ContinuationContext.current();
-        strand.pin();
+        ContinuationContext context = ContinuationContext.current();
+        context.pin();
         try {
             population.program().values().write(value, words);
         } finally {
-            strand.unpin();
+            context.unpin();
         }
     }
 

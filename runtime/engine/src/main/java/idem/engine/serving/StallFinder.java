@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * sender, the sender is given more, as it would be once the whole run stood still. One that only waits behind a stall is not, since
  * nothing that it sent would undo it, and its queue would grow for as long as the stall lasts.
  *
- * <p>An inquiry is in no log, and counts as no activity. One that is lost is made again after the next commit.
+ * <p>A probe is in no log, and counts as no activity. One that is lost is made again after the next commit.
  */
 public final class StallFinder {
     /** A quiet run has undone its stall by then. */
@@ -51,23 +51,23 @@ public final class StallFinder {
         blockedChannels.keepOnly(longHeld).forEach(lacked -> pursue(DeadlockProbe.into(lacked)));
     }
 
-    /** Takes an inquiry as far as this shard can. */
+    /** Takes a probe as far as this shard can. */
     public void pursue(DeadlockProbe received) {
-        for (DeadlockProbe inquiry = received; inquiry.steps() <= MOST_STEPS; ) {
-            int home = population.program().shardOf(inquiry.latest().object());
+        for (DeadlockProbe probe = received; probe.steps() <= MOST_STEPS; ) {
+            int home = population.program().shardOf(probe.latest().object());
             if (home != shard) {
-                toShard.accept(inquiry, home);
+                toShard.accept(probe, home);
                 return;
             }
-            if (inquiry.latest() instanceof WaitForEdge.Standstill) {
-                conclude(inquiry.lacked());
+            if (probe.latest() instanceof WaitForEdge.Standstill) {
+                conclude(probe.lacked());
                 return;
             }
-            WaitForEdge next = behind(inquiry.latest(), inquiry.lacked().sender());
-            if (next == null || next.equals(inquiry.earlier())) {
+            WaitForEdge next = behind(probe.latest(), probe.lacked().sender());
+            if (next == null || next.equals(probe.earlier())) {
                 return;
             }
-            inquiry = inquiry.then(next);
+            probe = probe.then(next);
         }
     }
 

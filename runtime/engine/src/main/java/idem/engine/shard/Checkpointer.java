@@ -125,19 +125,19 @@ final class Checkpointer {
 
     /** Much of a sink's image is its queues, so an interim that was too large at their peak may well pay at their trough. */
     private long queueGrowthBytes() {
-        return sendsLittle() ? parts.post.queuedBytes() - imagedQueueBytes : 0;
+        return sendsLittle() ? parts.channelTable.queuedBytes() - imagedQueueBytes : 0;
     }
 
     private void observeImage(long tookNs, long bytes) {
         interims.observe(tookNs, bytes);
-        imagedQueueBytes = Math.min(bytes, parts.post.queuedBytes());
+        imagedQueueBytes = Math.min(bytes, parts.channelTable.queuedBytes());
     }
 
     private void checkpoint(int epoch) {
         long startNs = slices.beginSnapshot();
         parts.futures.sightings().checkpoint();
         pinner.withdraw();
-        parts.dispatch.flush();
+        parts.assembler.flush();
         parts.links.flush();
         parts.subscriptions.checkpoint(parts.futures);
 
@@ -145,13 +145,13 @@ final class Checkpointer {
         ShardImage.Snapshot snapshot = shardImage.write(checkpoints.foundation(epoch), deferred);
         Image image = snapshot.image();
         pinner.pin(epoch, snapshot.valuesInUse());
-        parts.dispatch.flush();
+        parts.assembler.flush();
         if (!deferred.isEmpty()) {
             parts.links.confirmMentionsBeforeSeal(epoch, deferred::bytesOf);
         }
         parts.links.checkpoint(epoch);
         parts.links.flush();
-        parts.sweeper.checkpoint(parts.population::isAlive);
+        parts.collector.checkpoint(parts.population::isAlive);
         parts.population.checkpoint();
         inflow.checkpoint();
 
@@ -162,7 +162,7 @@ final class Checkpointer {
                         + parts.tasks.size()
                         + parts.results.beingSaved(),
                 parts.population.held(),
-                parts.sends.imbalance() + parts.post.imbalance(),
+                parts.sends.imbalance() + parts.channelTable.imbalance(),
                 parts.results.published(),
                 parts.results.withholding(),
                 replays.hasAgreed() ? 0 : 1);
@@ -171,13 +171,14 @@ final class Checkpointer {
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
         observeImage(endNs - startNs, image.newBytes());
-        checkpoints.taken(new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.post.queuedBytes());
+        checkpoints.taken(
+                new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.channelTable.queuedBytes());
     }
 
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
     private void takeInterim(int epoch) {
         long startNs = slices.beginSnapshot();
-        parts.dispatch.flush();
+        parts.assembler.flush();
         parts.links.flush();
         Image image = shardImage.write(interims.foundation(epoch), null).image();
         long snapshotNs = slices.endSnapshot() - startNs;

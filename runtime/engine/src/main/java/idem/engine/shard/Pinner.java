@@ -45,8 +45,8 @@ final class Pinner {
         }
         for (Pin pin : Pin.covering(needless, parts.links.checkpointed(), _ -> Pin.Kind.WITHDRAWN)) {
             int home = parts.homeOf(pin.first());
-            parts.dispatch.pin(home, pin);
-            parts.dispatch.hurry(home);
+            parts.assembler.pin(home, pin);
+            parts.assembler.hurry(home);
         }
     }
 
@@ -60,7 +60,7 @@ final class Pinner {
 
     private void sendBeforeSeal(Pin pin) {
         int home = parts.homeOf(pin.first());
-        parts.dispatch.pin(home, pin);
+        parts.assembler.pin(home, pin);
         parts.links.confirmBeforeSeal(home);
     }
 

@@ -67,28 +67,28 @@ final class ReplayCheck {
 
     BitSet sources() {
         BitSet sources = parts.futures.sightings().homes(parts.world.program()::shardOf);
-        sources.or(parts.post.senders());
+        sources.or(parts.channelTable.senders());
         return sources;
     }
 
     boolean hasAgreed() {
         return parts.futures.hasComparedSightings(parts.population::isYetToMake)
-                && parts.post.catchUp().isDone();
+                && parts.channelTable.catchUp().isDone();
     }
 
     private void doubt(IntPredicate senders) {
-        parts.post.doubtArrivals(senders);
+        parts.channelTable.doubtArrivals(senders);
         // A shard that is lost now may have passed on a value whose home was lost earlier.
         var homes = new BitSet();
         IntStream.range(0, owners.size()).filter(this::hasEverRestarted).forEach(homes::set);
         var told = new BitSet();
         parts.futures.sightings().tell(homes, parts.world.program()::shardOf, (home, sighting) -> {
-            parts.dispatch.sighting(home, sighting);
+            parts.assembler.sighting(home, sighting);
             told.set(home);
         });
         // A commit lets the homes forget their values.
         told.stream().forEach(parts.links::confirmBeforeSeal);
-        parts.post.catchUp().awaitReceipts(told, ownersEpoch);
+        parts.channelTable.catchUp().awaitReceipts(told, ownersEpoch);
     }
 
     private boolean hasEverRestarted(int shard) {

@@ -55,12 +55,12 @@ public final class Shard {
     private long calledNs;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
-    public Shard(int index, RunView outlook, ShardEnvironment world, Driver driver) {
-        standing = outlook.standing();
-        parts = new ShardParts(index, outlook, world, driver);
+    public Shard(int index, RunView runView, ShardEnvironment world, Driver driver) {
+        standing = runView.standing();
+        parts = new ShardParts(index, runView, world, driver);
         slices = new Slices(parts);
         pinner = new Pinner(parts);
-        replays = new ReplayCheck(parts, outlook.owners());
+        replays = new ReplayCheck(parts, runView.owners());
         checkpointer = new Checkpointer(parts, slices, pinner, replays);
         queueCycle = new QueueCycle(world.tuning().largeBatchBytes());
         // Its host may have missed the view of the epoch in which it got this owner.
@@ -101,7 +101,7 @@ public final class Shard {
             checkpointer.inflow.count(body.length(), fromNode != parts.links.nodeOf(parts.index));
             parts.tracer.expect(transit);
             try {
-                parts.arrivals.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
+                parts.batchReceiver.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
                 parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
                 throw new ShardCancellation();
@@ -110,25 +110,28 @@ public final class Shard {
         body.release();
     }
 
-    public void receive(ValueBatch parcel, long arrivedNs) {
-        parts.tracer.takeIn(Arrival.ofParcel(parcel.chain(), arrivedNs));
+    public void receive(ValueBatch valueBatch, long arrivedNs) {
+        parts.tracer.takeIn(Arrival.ofValueBatch(valueBatch.chain(), arrivedNs));
         parts.subscriptions.receive(
-                parcel, parcel.origin().isFencedOffBy(replays.owners()), parts.links.checkpointed(), parts.futures);
+                valueBatch,
+                valueBatch.origin().isFencedOffBy(replays.owners()),
+                parts.links.checkpointed(),
+                parts.futures);
         parts.tracer.tookIn();
     }
 
-    public void see(RunView outlook) {
-        Direction.Standing next = outlook.standing();
+    public void see(RunView runView) {
+        Direction.Standing next = runView.standing();
         if (next.epoch() != standing.epoch()) {
             if (next.checkpointEpoch() != standing.checkpointEpoch()) {
                 checkpointer.endEpoch(next.committed());
             }
-            parts.links.follow(outlook.owners());
+            parts.links.follow(runView.owners());
             if (next.committed() != standing.committed()) {
                 parts.sends.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
-            replays.follow(outlook.owners());
+            replays.follow(runView.owners());
             carryCheckpointInto(next);
         }
         calledNs = standing.checkpointWanted() && next.checkpointEpoch() == standing.checkpointEpoch()
@@ -142,8 +145,8 @@ public final class Shard {
         checkpointer.checkpoints.storeDeferred(epoch, name -> parts.subscriptions.isPinned(name, epoch));
     }
 
-    public void pursue(DeadlockProbe inquiry) {
-        parts.stalls.pursue(inquiry);
+    public void pursue(DeadlockProbe probe) {
+        parts.stalls.pursue(probe);
     }
 
     public void saved(String lastResult) {
@@ -276,7 +279,7 @@ public final class Shard {
 
     /** Hands those shards what it can directly, and says whether there is anything else to {@link #send}. */
     public boolean pack(FusedShards others) {
-        return parts.dispatch.pass(others) || parts.subscriptions.hasNews() || parts.links.hasUnflushed();
+        return parts.assembler.pass(others) || parts.subscriptions.hasNews() || parts.links.hasUnflushed();
     }
 
     public void send() {
@@ -298,7 +301,7 @@ public final class Shard {
     /** Sends all that there is to send, before the shard gives the thread back. */
     public void leave() {
         pinner.withdraw();
-        parts.dispatch.flush();
+        parts.assembler.flush();
         parts.blocks.releaseEmptyPages();
         send();
         store();
@@ -316,8 +319,8 @@ public final class Shard {
         var _ = checkpointer.checkpoints.close(-1);
     }
 
-    public BatchReceiver arrivals() {
-        return parts.arrivals;
+    public BatchReceiver batchReceiver() {
+        return parts.batchReceiver;
     }
 
     public int index() {
@@ -405,7 +408,7 @@ public final class Shard {
 
     /** Estimates the memory of the requests that wait to be served. */
     public long queuedBytes() {
-        return parts.post.queuedBytes() + parts.sends.spooledBytes();
+        return parts.channelTable.queuedBytes() + parts.sends.spooledBytes();
     }
 
     /** Counts the large layers that are in memory until they have been stored. */
@@ -464,13 +467,13 @@ public final class Shard {
         return OutcomeReporter.soFar(parts.index, parts.population, asked);
     }
 
-    public ObjectSummary glance(Map<String, Double> coresByObject) {
+    public ObjectSummary objectSummary(Map<String, Double> coresByObject) {
         return ObjectInspector.of(parts.population, coresByObject);
     }
 
     /** Says what the shard is doing, if it has a thread. Any thread may call it. */
-    public CoreActivity occupation() {
-        return slices.occupation();
+    public CoreActivity coreActivity() {
+        return slices.coreActivity();
     }
 
     /** Names the object that ran last, which is the likely cause if the shard has failed. */

@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 public record ShardEnvironment(
         LoadedProgram program,
         Network network,
-        WriteCoalescer conveyor,
+        WriteCoalescer coalescer,
         Blobs blobs,
         Bundler bundler,
         Relay relay,

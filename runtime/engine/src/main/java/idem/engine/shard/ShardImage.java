@@ -63,7 +63,7 @@ final class ShardImage {
         @Override
         public void write(Draft draft) {
             parts.sends.write(draft.out);
-            parts.post.write(draft.held, draft.out);
+            parts.channelTable.write(draft.held, draft.out);
             if (parts.world.tuning().auditsIdleObjects()) {
                 PopulationImage.auditIdleGroups(parts.population, parts.services);
             }
@@ -74,14 +74,14 @@ final class ShardImage {
         @Override
         public void read(ImageReader in, List<byte[]> deferred) {
             parts.sends.read(parts.links, in);
-            parts.post.read(in);
+            parts.channelTable.read(in);
             PopulationImage.read(parts.population, parts.services, in);
             TaskImage.read(parts.tasks, parts.world.program(), in);
         }
 
         @Override
         public void commit(int epoch) {
-            parts.sweeper.commit(parts.population::isAlive);
+            parts.collector.commit(parts.population::isAlive);
             parts.sends.commit();
             parts.population.commit();
             parts.tasks.commit();

@@ -36,13 +36,13 @@ final class ShardParts {
     final Links links;
     final Subscriptions subscriptions;
     final FutureTable futures;
-    final BatchAssembler dispatch;
+    final BatchAssembler assembler;
     final LoadGauge gauge;
     final Blocks blocks = new Blocks();
-    final ChannelTable post;
+    final ChannelTable channelTable;
     final SendTable sends;
-    final BatchReceiver arrivals;
-    final ChannelCollector sweeper;
+    final BatchReceiver batchReceiver;
+    final ChannelCollector collector;
     final Population population;
     final Results results;
     final TaskQueue tasks;
@@ -50,7 +50,7 @@ final class ShardParts {
     final StallFinder stalls;
     final Meter meter = new Meter();
 
-    ShardParts(int index, RunView outlook, ShardEnvironment world, Driver driver) {
+    ShardParts(int index, RunView runView, ShardEnvironment world, Driver driver) {
         this.index = index;
         this.world = world;
         this.driver = driver;
@@ -60,14 +60,14 @@ final class ShardParts {
         tracer = new Tracer(world.trace(), program, driver.birth(), this::latestObject);
         links = new Links(
                 index,
-                outlook.owners(),
-                outlook.standing().committed(),
-                world.conveyor(),
+                runView.owners(),
+                runView.standing().committed(),
+                world.coalescer(),
                 world.pages(),
                 world.tuning().cores(),
                 world.trace().clock(),
                 world.nanoClock());
-        incarnation = outlook.owners().get(index).incarnation();
+        incarnation = runView.owners().get(index).incarnation();
         subscriptions = new Subscriptions(
                 new ValueBatch.Origin(index, incarnation),
                 world.relay(),
@@ -76,14 +76,14 @@ final class ShardParts {
                 driver::isDismissed);
         futures = new FutureTable(
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
-        dispatch = new BatchAssembler(index, links, tracer);
+        assembler = new BatchAssembler(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
-        post = new ChannelTable(
+        channelTable = new ChannelTable(
                 index,
                 program::shardOf,
                 futures,
                 blocks,
-                dispatch,
+                assembler,
                 world.tuning().queueBytes(),
                 world.tuning().paging().threads(),
                 world.nanoClock());
@@ -92,14 +92,20 @@ final class ShardParts {
                 program::shardOf,
                 futures,
                 blocks,
-                post,
-                dispatch,
+                channelTable,
+                assembler,
                 world.tuning().queueBytes());
-        arrivals = new BatchReceiver(post, dispatch, subscriptions, links, tracer);
-        sweeper = new ChannelCollector(sends, links);
+        batchReceiver = new BatchReceiver(channelTable, assembler, subscriptions, links, tracer);
+        collector = new ChannelCollector(sends, links);
         population = new Population(
-                program, post, sends, sweeper, futures, tracer, world.tuning().queueBytes());
-        post.tell(population, sends);
+                program,
+                channelTable,
+                sends,
+                collector,
+                futures,
+                tracer,
+                world.tuning().queueBytes());
+        channelTable.tell(population, sends);
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
                 futures,
@@ -133,8 +139,8 @@ final class ShardParts {
         return services.traced();
     }
 
-    private void passOn(DeadlockProbe inquiry, int shard) {
-        world.network().toHost(links.nodeOf(shard), new Direction.Inquire(shard, inquiry).toPacket());
+    private void passOn(DeadlockProbe probe, int shard) {
+        world.network().toHost(links.nodeOf(shard), new Direction.Inquire(shard, probe).toPacket());
     }
 
     private void await(Cell future) {

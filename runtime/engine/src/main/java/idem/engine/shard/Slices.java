@@ -106,7 +106,7 @@ final class Slices {
             long stepsBefore = server.steps();
             server.runSlice(parts.world.tuning().pollQuantum());
             boolean onlyComputed =
-                    server.steps() == stepsBefore + 1 && parts.hasAwakeObjects() && parts.dispatch.isEmpty();
+                    server.steps() == stepsBefore + 1 && parts.hasAwakeObjects() && parts.assembler.isEmpty();
             computingSlices = onlyComputed ? computingSlices + 1 : 0;
         }
         turnToMessages();
@@ -134,14 +134,14 @@ final class Slices {
     }
 
     long activity() {
-        return server.steps() + taskRunner.steps() + parts.arrivals.segments() + parts.subscriptions.activity();
+        return server.steps() + taskRunner.steps() + parts.batchReceiver.segments() + parts.subscriptions.activity();
     }
 
     long computingSlices() {
         return computingSlices;
     }
 
-    CoreActivity occupation() {
+    CoreActivity coreActivity() {
         CoreActivity.Stage now = stage;
         if (now != CoreActivity.Stage.OBJECTS) {
             return new CoreActivity(now, "", "");

@@ -47,7 +47,7 @@ public final class TaskRunner implements Dispatcher {
     private final int mostQuantum;
     private final boolean roundTrips;
     private final BooleanSupplier yieldTest = this::shouldYield;
-    private ContinuationContext strand = ContinuationContext.current();
+    private ContinuationContext context = ContinuationContext.current();
     private final WordList words = new WordList();
     private Execution spare;
 
@@ -105,11 +105,11 @@ public final class TaskRunner implements Dispatcher {
     public void runSlice() {
         long startNs = nanoClock.getAsLong();
         lookedNs = startNs;
-        strand = ContinuationContext.beginSlice(yieldTest, quantum);
+        context = ContinuationContext.beginSlice(yieldTest, quantum);
         try {
             runFrom(startNs);
         } finally {
-            strand.endSlice();
+            context.endSlice();
             Activity.enter(null);
         }
     }
@@ -124,7 +124,7 @@ public final class TaskRunner implements Dispatcher {
             return;
         }
         Activity caller = Activity.currentOrNull();
-        strand = ContinuationContext.current();
+        context = ContinuationContext.current();
         long startNs = nanoClock.getAsLong();
         int most = queue.costs.areShorterThan(TINY_NS) ? MOST_TIMED_TOGETHER : 1;
         Task last = task;
@@ -214,7 +214,7 @@ public final class TaskRunner implements Dispatcher {
         lookedNs = nanoClock.getAsLong();
         boolean late = workedNs > Math.max(sliceNs / LOOKS_PER_SLICE, LEAST_WORK_PER_LOOK * (lookedNs - nowNs));
         quantum = Math.clamp(late ? quantum / 2L : quantum * 2L, 1, mostQuantum);
-        strand.setQuantum(quantum);
+        context.setQuantum(quantum);
         return over;
     }
 
@@ -234,13 +234,13 @@ public final class TaskRunner implements Dispatcher {
         Throwable failure = null;
         try {
             result = frames != null
-                    ? strand.resume(frames, program.resumePoints())
+                    ? context.resume(frames, program.resumePoints())
                     : functionOf(task).apply(readArgument(task));
         } catch (Throwable thrown) {
-            strand.requireProgramsOwn(thrown);
+            context.requireProgramsOwn(thrown);
             failure = thrown;
         }
-        if (strand.suspending()) {
+        if (context.suspending()) {
             suspend(task, execution);
             return null;
         }
@@ -248,7 +248,7 @@ public final class TaskRunner implements Dispatcher {
     }
 
     private void suspend(Task task, Execution execution) {
-        execution.frames = strand.takeContinuation();
+        execution.frames = context.takeContinuation();
         if (task.execution == null) {
             task.execution = execution;
             task.begun();
@@ -268,23 +268,23 @@ public final class TaskRunner implements Dispatcher {
     }
 
     private @Nullable Object readArgument(Task task) {
-        strand.pin();
+        context.pin();
         try {
             return program.values().read(new PlainReader(requireNonNull(task.argument), 0));
         } finally {
-            strand.unpin();
+            context.unpin();
         }
     }
 
     private int[] reply(Task task, Execution execution, @Nullable Object result, @Nullable Throwable failure) {
-        strand.pin();
+        context.pin();
         try {
             Throwable thrown = failure != null ? failure : writeResult(result);
             if (thrown != null) {
                 execution.trace = writeFailure(task, thrown);
             }
         } finally {
-            strand.unpin();
+            context.unpin();
         }
         execution.statics = null;
         return words.take();

@@ -56,7 +56,7 @@ class CallAfterLossTest {
     }
 
     private void report(long inflowBytes, boolean caughtUp) {
-        int epoch = state.course().epoch();
+        int epoch = state.execution().epoch();
         var status = new Report.Status(
                 epoch,
                 false,

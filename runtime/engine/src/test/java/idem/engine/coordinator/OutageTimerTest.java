@@ -15,11 +15,11 @@ class OutageTimerTest {
 
     @Test
     void aRunInItsFifthHourWaitsForAsLongAgain() {
-        ExecutionState course = after(5 * 3600);
+        ExecutionState execution = after(5 * 3600);
         hearFor(5 * 3600 - 10);
-        assertThat(outage.favoursStartingAfresh(course)).isFalse();
+        assertThat(outage.favoursStartingAfresh(execution)).isFalse();
         hearFor(20);
-        assertThat(outage.favoursStartingAfresh(course)).isTrue();
+        assertThat(outage.favoursStartingAfresh(execution)).isTrue();
     }
 
     @Test

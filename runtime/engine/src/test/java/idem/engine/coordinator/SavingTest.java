@@ -82,7 +82,7 @@ class SavingTest {
 
     @Test
     void aCommandThatDoesNotFitFailsItsRunAndNotTheVoters() {
-        var empty = new RunCommand.Commit(state.course().epoch(), List.of(), RunCommand.Verdict.MOVING, 0);
+        var empty = new RunCommand.Commit(state.execution().epoch(), List.of(), RunCommand.Verdict.MOVING, 0);
         assertThat(state.apply(empty).phase()).isEqualTo(Phase.FAILED);
     }
 
@@ -103,7 +103,7 @@ class SavingTest {
 
     private void moveTo(int node) {
         var move = new RunCommand.Move(0, node, RunCommand.Cause.PLACEMENT);
-        state = state.apply(new RunCommand.Reassign(state.course().epoch(), List.of(move)));
+        state = state.apply(new RunCommand.Reassign(state.execution().epoch(), List.of(move)));
         update();
     }
 

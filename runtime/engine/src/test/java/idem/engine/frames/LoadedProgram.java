@@ -96,7 +96,7 @@ final class LoadedProgram extends ClassLoader {
         return names;
     }
 
-    /** {@return the case's result or exception, unless the strand is suspending} */
+    /** {@return the case's result or exception, unless the context is suspending} */
     @SuppressWarnings("unchecked") // The dispatcher's source is above.
     Object start(String name, Probe probe) {
         return ((BiFunction<Object, Probe, Object>) create(DISPATCHER)).apply(create("programs." + name), probe);

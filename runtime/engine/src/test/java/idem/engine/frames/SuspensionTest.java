@@ -180,12 +180,12 @@ class SuspensionTest {
 
     @Test
     void aContinuationResumesOnAnotherThreadInAnotherCopyOfTheProgram() throws Exception {
-        ContinuationContext strand = ContinuationContext.current();
-        strand.setQuantum(40);
-        strand.setYieldTest(() -> true);
+        ContinuationContext context = ContinuationContext.current();
+        context.setQuantum(40);
+        context.setYieldTest(() -> true);
         var _ = PROGRAM.start("Frames$Deep", new Probe(false));
-        strand.setYieldTest(() -> false);
-        Continuation continuation = strand.takeContinuation();
+        context.setYieldTest(() -> false);
+        Continuation continuation = context.takeContinuation();
 
         ResumePoints elsewhere = new LoadedProgram(PROGRAM.classes).resumePoints;
         var result = new FutureTask<>(

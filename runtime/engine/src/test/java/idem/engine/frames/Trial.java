@@ -35,22 +35,22 @@ final class Trial {
     }
 
     Trial run(LoadedProgram program, String name) {
-        ContinuationContext strand = ContinuationContext.current();
-        strand.setQuantum(quantum);
-        strand.setYieldTest(() -> {
+        ContinuationContext context = ContinuationContext.current();
+        context.setQuantum(quantum);
+        context.setYieldTest(() -> {
             yieldTests++;
             return yields.getAsBoolean();
         });
         try {
             outcome = program.start(name, probe);
-            while (strand.suspending()) {
-                Continuation continuation = strand.takeContinuation();
+            while (context.suspending()) {
+                Continuation continuation = context.takeContinuation();
                 locations.add(continuation.location());
                 onSuspension.accept(continuation);
-                resume(strand, continuation, program);
+                resume(context, continuation, program);
             }
         } finally {
-            strand.setYieldTest(() -> false);
+            context.setYieldTest(() -> false);
         }
         return this;
     }
@@ -66,9 +66,9 @@ final class Trial {
         return history;
     }
 
-    private void resume(ContinuationContext strand, Continuation continuation, LoadedProgram program) {
+    private void resume(ContinuationContext context, Continuation continuation, LoadedProgram program) {
         try {
-            outcome = strand.resume(continuation, program.resumePoints);
+            outcome = context.resume(continuation, program.resumePoints);
         } catch (Exception thrown) {
             outcome = thrown;
         }

@@ -166,14 +166,14 @@ class FutureTableTest {
     @Test
     void aRestoredShardNamesOnlyTheLinksThatItsCheckpointPinned() {
         Cell last = history(table(true));
-        ValueBatch parcel = ValueBatch.ofSmall(new ValueBatch.Origin(0, 2), List.of(last), 0, new byte[0]);
+        ValueBatch valueBatch = ValueBatch.ofSmall(new ValueBatch.Origin(0, 2), List.of(last), 0, new byte[0]);
         for (boolean lacked : new boolean[] {true, false}) {
             FutureTable before = table(false);
             if (lacked) {
                 var _ = before.named(last.name());
             }
             CellWriter held = CellWriter.forCheckpointOf(before);
-            held.add(before.absorb(new WordCursor(parcel.contents()))[0]);
+            held.add(before.absorb(new WordCursor(valueBatch.contents()))[0]);
             var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
             var image = new ImageWriter(statics);
             Set<FutureName> pinned = before.save(image, held, null);
@@ -274,8 +274,8 @@ class FutureTableTest {
     }
 
     private static Cell take(FutureTable table, Cell large) {
-        ValueBatch parcel = ValueBatch.ofLarge(new ValueBatch.Origin(0, 2), large, 0, new byte[0]);
-        return table.absorb(new WordCursor(parcel.contents()), parcel.largeValue())[0];
+        ValueBatch valueBatch = ValueBatch.ofLarge(new ValueBatch.Origin(0, 2), large, 0, new byte[0]);
+        return table.absorb(new WordCursor(valueBatch.contents()), valueBatch.largeValue())[0];
     }
 
     private static FutureTable table(boolean home) {

@@ -133,7 +133,7 @@ class RelayTest {
     @Test
     void onlyTheLatestSendsAreKeptForAReset() {
         for (int number = 0; number < 1_000; number++) {
-            relays.get(HOME).spread(parcelOf(new FutureName(HOME, number)), List.of(1));
+            relays.get(HOME).spread(valueBatchOf(new FutureName(HOME, number)), List.of(1));
         }
         List<byte[]> sent = inFlight.stream().map(Packet::bytes).toList();
         inFlight.clear();
@@ -144,13 +144,13 @@ class RelayTest {
 
     @Test
     void aLargeValueIsPassedOnByTheNodeThatItsSubscriberWasReferredTo() {
-        var parcel = new ValueBatch(
+        var valueBatch = new ValueBatch(
                 ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2, 3).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
 
         relays.get(HOME).refer(1, 2, NAME);
-        relays.get(HOME).spread(parcel, List.of(1));
+        relays.get(HOME).spread(valueBatch, List.of(1));
         relays.get(HOME).refer(1, 3, NAME);
         carry(packet -> packet.from() == HOME && packet.to() != 1);
 
@@ -171,7 +171,7 @@ class RelayTest {
 
     @Test
     void aValueFromAHomeThatIsFencedOffIsNotTakenEvenFromTheCache() {
-        relays.get(HOME).spread(parcelOf(NAME), List.of(1));
+        relays.get(HOME).spread(valueBatchOf(NAME), List.of(1));
         carry(_ -> false);
         deliveries.clear();
 
@@ -181,7 +181,7 @@ class RelayTest {
                 .extracting(packet -> PacketKind.of(packet.bytes()))
                 .containsExactly(PacketKind.SUBSCRIPTION);
         inFlight.clear();
-        relays.get(HOME).spread(parcelOf(NAME), List.of(1));
+        relays.get(HOME).spread(valueBatchOf(NAME), List.of(1));
         carry(_ -> false);
 
         assertThat(deliveries).isEmpty();
@@ -189,11 +189,11 @@ class RelayTest {
 
     @Test
     void norIsItPassedOnToASubscriberThatWasReferredToIt() {
-        var parcel = new ValueBatch(
+        var valueBatch = new ValueBatch(
                 ORIGIN, List.of(NAME), ValueBatch.FOR_EVER, new int[] {42}, new int[1_000], Arrival.NO_CHAIN);
         List.of(1, 2).forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
-        relays.get(HOME).spread(parcel, List.of(1));
+        relays.get(HOME).spread(valueBatch, List.of(1));
         carry(_ -> false);
 
         homeHasRestarted = true;
@@ -208,7 +208,7 @@ class RelayTest {
         List<Integer> subscribers = IntStream.range(1, NODES).boxed().toList();
         subscribers.forEach(node -> relays.get(node).changeWants(node, 0, List.of(), List.of(NAME)));
         inFlight.clear();
-        relays.get(HOME).spread(parcelOf(NAME), subscribers);
+        relays.get(HOME).spread(valueBatchOf(NAME), subscribers);
         carry(lost);
     }
 
@@ -225,7 +225,7 @@ class RelayTest {
         }
     }
 
-    private static ValueBatch parcelOf(FutureName name) {
+    private static ValueBatch valueBatchOf(FutureName name) {
         return new ValueBatch(
                 ORIGIN,
                 List.of(name),
@@ -282,8 +282,10 @@ class RelayTest {
         }
 
         @Override
-        public void deliver(ValueBatch parcel, BitSet shards) {
-            shards.stream().forEach(shard -> deliveries.add(new Delivery(shard, parcel.names(), parcel.contents()[0])));
+        public void deliver(ValueBatch valueBatch, BitSet shards) {
+            shards.stream()
+                    .forEach(shard -> deliveries.add(
+                            new Delivery(shard, valueBatch.names(), valueBatch.contents()[0])));
         }
     }
 }

@@ -12,9 +12,9 @@ class SummaryBuilderTest {
 
     @Test
     void sixHundredSummariesAddUpToTheSummaryOfAll() {
-        ObjectSummary whole = glanceOf(IntStream.range(0, OBJECTS));
+        ObjectSummary whole = objectSummaryOf(IntStream.range(0, OBJECTS));
         ObjectSummary summed = ObjectSummary.sum(IntStream.range(0, 600)
-                .mapToObj(node -> glanceOf(IntStream.range(0, OBJECTS).filter(id -> id % 600 == node)))
+                .mapToObj(node -> objectSummaryOf(IntStream.range(0, OBJECTS).filter(id -> id % 600 == node)))
                 .toList());
 
         assertThat(summed).usingRecursiveComparison().ignoringFields("awaited").isEqualTo(whole);
@@ -32,15 +32,15 @@ class SummaryBuilderTest {
         objects.stream().filter(object -> !object.cause().equals("the hub")).forEach(tally::add);
         objects.stream().filter(object -> object.cause().equals("the hub")).forEach(tally::add);
 
-        Awaited most = tally.glance().awaited().getFirst();
+        Awaited most = tally.objectSummary().awaited().getFirst();
         assertThat(most.what()).isEqualTo("the hub");
         assertThat(most.waiters()).isBetween(OBJECTS / 4L - 10, OBJECTS / 4L);
     }
 
-    private static ObjectSummary glanceOf(IntStream ids) {
+    private static ObjectSummary objectSummaryOf(IntStream ids) {
         var tally = new SummaryBuilder();
         ids.mapToObj(SummaryBuilderTest::object).forEach(tally::add);
-        return tally.glance();
+        return tally.objectSummary();
     }
 
     private static ObjectView object(int id) {

@@ -78,7 +78,7 @@ class ShardSchedulerTest {
     @Test
     void aShardThatReplaysGetsNearlyAllTheTurnsForASecond() {
         var replaying = new BusyShard(null);
-        replaying.seat.favour();
+        replaying.slot.favour();
         var other = new BusyShard(null);
         work(250);
         assertThat(other.slices).isBetween(5, 25);
@@ -89,7 +89,7 @@ class ShardSchedulerTest {
     @Test
     void aFavourThatIsNotUsedUpLapses() {
         var restored = new BusyShard(null);
-        restored.seat.favour();
+        restored.slot.favour();
         work(1);
         nowNs += 10_000_000_000L;
         var other = new BusyShard(null);
@@ -129,10 +129,10 @@ class ShardSchedulerTest {
         work(10);
         List<Boolean> wanted = new ArrayList<>();
         old.duringSlice = () -> {
-            wanted.add(old.seat.areUrgentlyWanted());
+            wanted.add(old.slot.areUrgentlyWanted());
             young.mail = true;
-            young.seat.expedite();
-            wanted.add(old.seat.areUrgentlyWanted());
+            young.slot.expedite();
+            wanted.add(old.slot.areUrgentlyWanted());
         };
         work(2);
         assertThat(wanted).containsExactly(false, true);
@@ -150,12 +150,12 @@ class ShardSchedulerTest {
     @Test
     void aShardsMailNeedsItsOwnWorkerOnlyWhileAnotherIsIdle() {
         var shard = new ShardWithTasks(7, true);
-        assertThat(shard.seat.interruptibleWorkers()).isEqualTo(CORES);
+        assertThat(shard.slot.interruptibleWorkers()).isEqualTo(CORES);
         shard.mail = true;
-        assertThat(shard.seat.interruptibleWorkers()).isOne();
+        assertThat(shard.slot.interruptibleWorkers()).isOne();
         var _ = new ShardWithTasks(7, true);
         assertThat(scheduler.idleWorkers()).isZero();
-        assertThat(shard.seat.interruptibleWorkers()).isEqualTo(CORES);
+        assertThat(shard.slot.interruptibleWorkers()).isEqualTo(CORES);
     }
 
     private void work(int turns) {
@@ -169,22 +169,22 @@ class ShardSchedulerTest {
         boolean objects;
         int slices;
         Runnable duringSlice = () -> {};
-        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> mail);
+        private final ShardScheduler.Slot slot = scheduler.newSlot(() -> mail);
         private final NextTask task;
 
         ShardWithTasks(long number, boolean awaited) {
             task = new NextTask(number, awaited);
-            seat.execute(this::takeTurn, new Demand(objects, null, task));
+            slot.execute(this::takeTurn, new Demand(objects, null, task));
         }
 
         private void takeTurn() {
             mail = false;
-            if (seat.work() == Work.TASKS) {
+            if (slot.work() == Work.TASKS) {
                 slices++;
                 duringSlice.run();
             }
-            nowNs += seat.work() == Work.TASKS || objects ? SLICE_NS : 0;
-            seat.execute(this::takeTurn, new Demand(objects, null, task));
+            nowNs += slot.work() == Work.TASKS || objects ? SLICE_NS : 0;
+            slot.execute(this::takeTurn, new Demand(objects, null, task));
         }
     }
 
@@ -192,21 +192,21 @@ class ShardSchedulerTest {
         boolean mail;
         int slices;
 
-        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> mail);
+        private final ShardScheduler.Slot slot = scheduler.newSlot(() -> mail);
         private final @Nullable FutureName phase;
 
         BusyShard(@Nullable FutureName phase) {
             this.phase = phase;
-            seat.execute(this::takeTurn, new Demand(true, phase, null));
+            slot.execute(this::takeTurn, new Demand(true, phase, null));
         }
 
         private void takeTurn() {
             mail = false;
-            if (seat.work() == Work.OBJECTS) {
+            if (slot.work() == Work.OBJECTS) {
                 slices++;
                 nowNs += SLICE_NS;
             }
-            seat.execute(this::takeTurn, new Demand(true, phase, null));
+            slot.execute(this::takeTurn, new Demand(true, phase, null));
         }
     }
 }

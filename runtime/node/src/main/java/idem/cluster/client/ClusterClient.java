@@ -317,7 +317,7 @@ public final class ClusterClient implements AutoCloseable {
         line.ask(new Request.Archived(identities), Reply.Done.class);
     }
 
-    /** Moves shards and any seat off a node, or, with false, lets it take them again. It does not wait for them to go. */
+    /** Moves shards and any replica off a node, or, with false, lets it take them again. It does not wait for them to go. */
     public void drain(Address node, boolean draining) {
         line.ask(new Request.Drain(node, draining), Reply.Done.class);
     }

@@ -54,7 +54,7 @@ final class LeaderClient {
     private volatile Consumer<ClusterStatus> onStatus = _ -> {};
     private volatile List<Address> voters = List.of();
     private volatile Supplier<List<Address>> hints = List::of;
-    private ClusterGeneration era = ClusterGeneration.FIRST;
+    private ClusterGeneration generation = ClusterGeneration.FIRST;
 
     LeaderClient(ClusterConfig config, Calls calls, Loop loop, Duration patience) {
         this.config = config;
@@ -204,8 +204,8 @@ final class LeaderClient {
     }
 
     private synchronized void learn(ClusterStatus status) {
-        if (!status.era().equals(era) || directory.isAtOddsWith(status.nodes())) {
-            era = status.era();
+        if (!status.generation().equals(generation) || directory.isAtOddsWith(status.nodes())) {
+            generation = status.generation();
             directory.clear();
         }
         directory.dropErased(status.nodes());

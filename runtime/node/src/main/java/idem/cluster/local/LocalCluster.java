@@ -164,7 +164,7 @@ public final class LocalCluster implements AutoCloseable {
         try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
             List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
             List<String> failures = cluster.launchEach(added);
-            // One that has opened its port may have a seat and results by now.
+            // One that has opened its port may have a replica and results by now.
             cluster.leaveRunning();
             List<LocalNode> running = new ArrayList<>();
             for (LocalNode node : added) {
@@ -295,7 +295,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
-            awaitJoined(nodes, ClusterStatus::seated);
+            awaitJoined(nodes, ClusterStatus::groupIsWhole);
             return this;
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
@@ -323,7 +323,7 @@ public final class LocalCluster implements AutoCloseable {
         stampAsOwn();
         if (failures.isEmpty()) {
             try {
-                awaitJoined(nodes, ClusterStatus::seated);
+                awaitJoined(nodes, ClusterStatus::groupIsWhole);
             } catch (IOException e) {
                 failures.add(String.valueOf(e.getMessage()));
             }

@@ -46,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All of a node's protocols, put together: membership and health, its seats, the leader's desks while one of those leads, the
+ * All of a node's protocols, put together: membership and health, its replicas, the leader's handlers while one of those leads, the
  * store, and the hosts of runs. It is handed its network and its machine, so the simulator runs just what a real node does.
  */
 public final class ClusterMember implements AutoCloseable {
@@ -84,7 +84,7 @@ public final class ClusterMember implements AutoCloseable {
                 who,
                 machine.history(),
                 transport,
-                control.seats(),
+                control.replicas(),
                 loop,
                 machine.isCrowded(),
                 machine::comingPauseMs,
@@ -139,8 +139,8 @@ public final class ClusterMember implements AutoCloseable {
         return now != null && now.isUnwritable();
     }
 
-    LocalVoters seats() {
-        return control.seats();
+    LocalVoters replicas() {
+        return control.replicas();
     }
 
     /** Returns -1 until the node has joined. */
@@ -180,8 +180,8 @@ public final class ClusterMember implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> answer(Principal caller, Request request) {
-        if (request instanceof Request.WhoLeads(Address seated, LogPosition committed) && seated != null) {
-            seats().heardOf(seated, committed);
+        if (request instanceof Request.WhoLeads(Address voting, LogPosition committed) && voting != null) {
+            replicas().heardOf(voting, committed);
         }
         Leadership leadership = control.leadership();
         return switch (request) {
@@ -189,9 +189,9 @@ public final class ClusterMember implements AutoCloseable {
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _ ->
-                now(seats().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+                now(replicas().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
             case Request.Allowance _ ->
-                now(new Reply.Allowance(seats().allowance().toMillis()));
+                now(new Reply.Allowance(replicas().allowance().toMillis()));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
             case Request.PassOn call -> calls.passOn(call);
             case Request.Identify _ -> now(new Reply.Identified(who));
@@ -214,17 +214,17 @@ public final class ClusterMember implements AutoCloseable {
                     transport.revocations().save();
                     return new Reply.Done();
                 });
-            case Request.Raft call -> seats().deliver(call);
-            case Request.Survey survey -> seats().survey(survey);
-            case Request.SurveyNode survey -> seats().survey(survey);
-            case Request.TakeSeat _, Request.FoundGroup _
+            case Request.Raft call -> replicas().deliver(call);
+            case Request.Survey survey -> replicas().survey(survey);
+            case Request.SurveyNode survey -> replicas().survey(survey);
+            case Request.TakeReplica _, Request.FoundGroup _
             when who.worker() ->
                 CompletableFuture.failedFuture(new IOException(who.address() + " is a worker, and never votes"));
-            case Request.TakeSeat take -> seats().take(take.seat());
+            case Request.TakeReplica take -> replicas().take(take.replica());
             case Request.FoundGroup found ->
-                found.era().equals(transport.era())
-                        ? seats().foundAlone()
-                        : now(new Reply.NotYet("it is in another era"));
+                found.generation().equals(transport.generation())
+                        ? replicas().foundAlone()
+                        : now(new Reply.NotYet("it is in another generation"));
             case Request.Announce announce -> {
                 membership.announce(announce.leader());
                 yield now(new Reply.Done());
@@ -364,7 +364,7 @@ public final class ClusterMember implements AutoCloseable {
 
         @Override
         public void leaderFailed(Address leader) {
-            seats().died(leader);
+            replicas().died(leader);
         }
 
         @Override
@@ -374,7 +374,7 @@ public final class ClusterMember implements AutoCloseable {
 
         @Override
         public void refused(Address peer) {
-            seats().died(peer);
+            replicas().died(peer);
             Optional.ofNullable(control.leadership()).ifPresent(leadership -> leadership.refused(peer));
         }
 

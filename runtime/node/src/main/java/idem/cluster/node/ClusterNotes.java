@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * folder may be read-only, so nothing waits for it. A node that has a folder for its state keeps the notes there instead.
  */
 final class ClusterNotes {
-    private static final String ERA_FILE = "era";
+    private static final String GENERATION_FILE = "era";
 
     private interface Note {
         void write(Path folder) throws IOException;
@@ -39,13 +39,13 @@ final class ClusterNotes {
         folder = inStateFolder ? settings.state() : config.folder();
     }
 
-    /** Returns the latest era that is noted outside a node's data folder. */
-    static ClusterGeneration latestEra(NodeSettings settings) {
-        ClusterGeneration ofCluster = settings.config().era();
+    /** Returns the latest generation that is noted outside a node's data folder. */
+    static ClusterGeneration latestGeneration(NodeSettings settings) {
+        ClusterGeneration ofCluster = settings.config().generation();
         return Optional.ofNullable(settings.state())
-                .flatMap(state -> MirroredFile.readAndMend(state.resolve(ERA_FILE)))
+                .flatMap(state -> MirroredFile.readAndMend(state.resolve(GENERATION_FILE)))
                 .map(bytes -> ClusterGeneration.parse(new String(bytes, StandardCharsets.UTF_8)))
-                .filter(era -> era.isAfter(ofCluster))
+                .filter(generation -> generation.isAfter(ofCluster))
                 .orElse(ofCluster);
     }
 
@@ -54,12 +54,12 @@ final class ClusterNotes {
     }
 
     /** A data folder that is restored from before a recovery does not know of it. */
-    void joinedIn(ClusterGeneration era) {
-        if (era.isAfter(config.era()) && inStateFolder) {
-            write(into ->
-                    MirroredFile.write(into.resolve(ERA_FILE), era.toString().getBytes(StandardCharsets.UTF_8)));
-        } else if (era.isAfter(config.era())) {
-            write(into -> ClusterConfig.enter(into, era));
+    void joinedIn(ClusterGeneration generation) {
+        if (generation.isAfter(config.generation()) && inStateFolder) {
+            write(into -> MirroredFile.write(
+                    into.resolve(GENERATION_FILE), generation.toString().getBytes(StandardCharsets.UTF_8)));
+        } else if (generation.isAfter(config.generation())) {
+            write(into -> ClusterConfig.enter(into, generation));
         }
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one loop on which a node leads. It watches the node's seats, and keeps a {@link Leadership} and a {@link
+ * The one loop on which a node leads. It watches the node's replicas, and keeps a {@link Leadership} and a {@link
  * Repairer} for as long as one of them leads.
  */
 final class ControlLoop implements AutoCloseable {
@@ -45,7 +45,7 @@ final class ControlLoop implements AutoCloseable {
     private final Address address;
     private final Calls calls;
     private final VoterDisk disk;
-    private final LocalVoters seats;
+    private final LocalVoters replicas;
     private final Transport transport;
     private final RunPorts ports;
     private final Supplier<Membership> membership;
@@ -69,12 +69,12 @@ final class ControlLoop implements AutoCloseable {
         loop = machine.newLoop("control");
         coordinating = machine.newLoop("coordinator");
         repairing = machine.newLoop("repair");
-        disk = machine.seats();
-        seats = new LocalVoters(disk, config, address, calls, loop, this::wake);
+        disk = machine.replicas();
+        replicas = new LocalVoters(disk, config, address, calls, loop, this::wake);
     }
 
-    LocalVoters seats() {
-        return seats;
+    LocalVoters replicas() {
+        return replicas;
     }
 
     @Nullable
@@ -83,8 +83,8 @@ final class ControlLoop implements AutoCloseable {
     }
 
     void start() {
-        seats.start();
-        if (!seats.held().isEmpty()) {
+        replicas.start();
+        if (!replicas.held().isEmpty()) {
             wake();
         }
     }
@@ -101,13 +101,13 @@ final class ControlLoop implements AutoCloseable {
     }
 
     /**
-     * Completes once this loop has had a turn, and the seats have dealt with all that their logs held then. Ratis sends
+     * Completes once this loop has had a turn, and the replicas have dealt with all that their logs held then. Ratis sends
      * heartbeats whatever becomes of either, so the other voters can't tell that a leader is stuck.
      */
     CompletableFuture<?> caughtUp() {
         return ticking
                 ? Tasks.call(
-                                () -> seats.voters()
+                                () -> replicas.voters()
                                         .map(voter -> caughtUp(
                                                 voter, voter.report().log().index()))
                                         .toArray(CompletableFuture<?>[]::new),
@@ -123,11 +123,11 @@ final class ControlLoop implements AutoCloseable {
         loop.close();
         coordinating.close();
         repairing.close();
-        seats.close();
+        replicas.close();
     }
 
     private CompletableFuture<Void> caughtUp(Replica voter, long index) {
-        return seats.voters().noneMatch(voter::equals) || voter.hasDealtWith(index)
+        return replicas.voters().noneMatch(voter::equals) || voter.hasDealtWith(index)
                 ? CompletableFuture.completedFuture(null)
                 : loop.pause(Timeouts.RETRY).thenCompose(_ -> caughtUp(voter, index));
     }
@@ -141,7 +141,7 @@ final class ControlLoop implements AutoCloseable {
 
     private void tick() {
         woken.set(false);
-        // Most nodes never have a seat, and are spared the thread and its ticks.
+        // Most nodes never have a replica, and are spared the thread and its ticks.
         if (!ticking) {
             ticking = true;
             loop.every(() -> TICK, this::tick);
@@ -151,7 +151,7 @@ final class ControlLoop implements AutoCloseable {
                 resign();
             }
             if (leadership == null && !closed) {
-                seats.leading().ifPresent(this::lead);
+                replicas.leading().ifPresent(this::lead);
             }
             Leadership now = leadership;
             if (now != null) {
@@ -164,16 +164,16 @@ final class ControlLoop implements AutoCloseable {
         }
     }
 
-    /** A seat that was elected on its way out of the group serves nobody. Ratis ends the change, and it steps down. */
+    /** A replica that was elected on its way out of the group serves nobody. Ratis ends the change, and it steps down. */
     private void lead(Replica voter) {
         long term = voter.leadingTerm();
-        if (term >= 0 && voter.seating().seats().contains(voter.seat())) {
+        if (term >= 0 && voter.configuration().replicas().contains(voter.replica())) {
             Leadership begun = new Leadership(
                     new Leader(term, address),
                     voter,
-                    seats.foreignDisks(),
+                    replicas.foreignDisks(),
                     disk,
-                    seats.mark(),
+                    replicas.mark(),
                     calls,
                     ports,
                     membership.get(),

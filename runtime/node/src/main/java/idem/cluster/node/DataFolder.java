@@ -38,14 +38,14 @@ import org.slf4j.LoggerFactory;
  * format-N   see {@link FolderFormat}; mirrored
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
- * era        which recovery it has followed, if any; mirrored
+ * generation        which recovery it has followed, if any; mirrored
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
  * changes    see {@link idem.cluster.access.ChangeLog}
  * revoked    see {@link idem.cluster.transport.Revocations}
- * control/   a folder for each seat, and the reserve
- * fenced-N/  the seats of an earlier era or identity, which never open again
+ * control/   a folder for each replica, and the reserve
+ * fenced-N/  the replicas of an earlier generation or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
  * spill/     see {@link SpillFolder}
@@ -63,7 +63,7 @@ final class DataFolder implements AutoCloseable {
             @Tag(3) long history) {}
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
-    private static final RecordCodec<ClusterGeneration> ERAS = RecordCodec.of(ClusterGeneration.class);
+    private static final RecordCodec<ClusterGeneration> GENERATIONS = RecordCodec.of(ClusterGeneration.class);
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final Path root;
@@ -169,27 +169,27 @@ final class DataFolder implements AutoCloseable {
         return ResultIndex.open(indexIn(root), new DurableFiles(blobs()));
     }
 
-    /** A folder that has lost its era is in the first, and follows the first node of a later one that it meets. */
-    ClusterGeneration era() throws IOException {
+    /** A folder that has lost its generation is in the first, and follows the first node of a later one that it meets. */
+    ClusterGeneration generation() throws IOException {
         return MirroredFile.readUnlessLost(root.resolve("era"))
-                .map(ERAS::decode)
+                .map(GENERATIONS::decode)
                 .orElse(ClusterGeneration.FIRST);
     }
 
     /**
-     * Leaves the old history for good, and keeps what its seats knew of runs. The era is written last: a folder that stops
-     * short of that has only lost its seats, and goes through this again.
+     * Leaves the old history for good, and keeps what its replicas knew of runs. The generation is written last: a folder that stops
+     * short of that has only lost its replicas, and goes through this again.
      */
     void enter(ClusterGeneration later) throws IOException {
-        setSeatsAside();
+        setReplicasAside();
         VoterFolders.clearMark(mark());
         joined(0);
-        MirroredFile.write(root.resolve("era"), ERAS.encode(later));
+        MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
     }
 
-    /** Parts from a copy of this folder. The seats go first, since the copy has seats of the same names. */
+    /** Parts from a copy of this folder. The replicas go first, since the copy has replicas of the same names. */
     void becomeAnotherDisk() throws IOException {
-        setSeatsAside();
+        setReplicasAside();
         identity = write(new Identity(Secrets.draw(), identity.cluster(), identity.history()));
     }
 
@@ -204,12 +204,12 @@ final class DataFolder implements AutoCloseable {
         lock.close();
     }
 
-    private void setSeatsAside() throws IOException {
+    private void setReplicasAside() throws IOException {
         VoterFolders.giveUpReserve(control());
         ResultIndex index = openIndex();
-        for (OfflineVoterReader seat : OfflineVoterReader.readAll(control())) {
-            index.keep(seat.runs());
-            index.keepLastRun(seat.lastRun());
+        for (OfflineVoterReader replica : OfflineVoterReader.readAll(control())) {
+            index.keep(replica.runs());
+            index.keepLastRun(replica.lastRun());
         }
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);

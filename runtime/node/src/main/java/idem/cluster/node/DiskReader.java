@@ -61,19 +61,23 @@ public record DiskReader(Path root) {
 
     /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
     private DiskContents contents(DiskReader blobs, List<String> unreadable) {
-        List<OfflineVoterReader> seats = OfflineVoterReader.readAll(DataFolder.controlIn(root));
-        seats.forEach(seat -> unreadable.addAll(seat.unreadable()));
+        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(DataFolder.controlIn(root));
+        replicas.forEach(replica -> unreadable.addAll(replica.unreadable()));
         List<Tombstones> deleted = new ArrayList<>();
-        // The index comes after the seats, whose runs may be moving into it.
+        // The index comes after the replicas, whose runs may be moving into it.
         List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), deleted::add, unreadable::add)
                 .toList();
         return new DiskContents(
-                RunListing.byRun(Stream.concat(seats.stream().flatMap(seat -> seat.runs().stream()), indexed.stream())),
-                seats.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
+                RunListing.byRun(
+                        Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream())),
+                replicas.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
                 deleted.getFirst(),
                 blobs.hashes(unreadable),
-                seats.stream().flatMap(seat -> seat.nodes().stream()).distinct().toList(),
-                seats.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
+                replicas.stream()
+                        .flatMap(replica -> replica.nodes().stream())
+                        .distinct()
+                        .toList(),
+                replicas.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
                 unreadable);
     }
 

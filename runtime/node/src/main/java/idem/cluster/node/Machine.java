@@ -35,7 +35,7 @@ public interface Machine {
     /** Returns how long the process may soon stand still, or 0 if no pause is near that its judges would mind. */
     long comingPauseMs();
 
-    VoterDisk seats();
+    VoterDisk replicas();
 
     ResultIndex index();
 
@@ -57,10 +57,10 @@ public interface Machine {
     /** Drops what it keeps of a deleted run outside the store. It may block. */
     default void deleted(String runIdentity) {}
 
-    /** Has the node stop, set its seats and its mark aside as it would for a later era, and start again. It does not block. */
+    /** Has the node stop, set its replicas and its mark aside as it would for a later generation, and start again. It does not block. */
     void leaveHistory();
 
-    /** Has the node stop, set its seats aside, and start again as a new disk with all that it holds. It does not block. */
+    /** Has the node stop, set its replicas aside, and start again as a new disk with all that it holds. It does not block. */
     void becomeAnotherDisk();
 
     Volume openVolume() throws IOException;

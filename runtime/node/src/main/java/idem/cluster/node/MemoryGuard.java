@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops the run that fills the heap, before the node's other runs and its seat go short. The leader then fails it, or sends runs
+ * Stops the run that fills the heap, before the node's other runs and its replica go short. The leader then fails it, or sends runs
  * back to the queue.
  *
  * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,

@@ -73,7 +73,7 @@ public final class Node implements AutoCloseable {
     private final DataFolder data;
     private final Transport transport;
     private final Workers workers;
-    private final UncommittedBudget backlogs = new UncommittedBudget();
+    private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
     private final HostSettings limits;
     private final ExecutorService spillWriter = new ThreadPoolExecutor(
             0,
@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
     private final NodeLogs logs;
     private final NodeInput input;
 
-    private final CompletableFuture<ClusterGeneration> laterEra = new CompletableFuture<>();
+    private final CompletableFuture<ClusterGeneration> laterGeneration = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
     private volatile @Nullable String reasonToRestart;
 
@@ -108,7 +108,7 @@ public final class Node implements AutoCloseable {
         ClusterConfig config = settings.config();
         Address address = settings.address();
         try (DataFolder folder = new DataFolder(settings.data(), config)) {
-            if (folder.identity().history() == 0 && folder.era().equals(ClusterGeneration.FIRST)) {
+            if (folder.identity().history() == 0 && folder.generation().equals(ClusterGeneration.FIRST)) {
                 new ReconfigurationMarkerFile(settings.stateFolder(), address, ClusterGeneration.FIRST).delete();
                 new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, address, ClusterGeneration.FIRST)
                         .delete();
@@ -123,16 +123,17 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
-            ClusterGeneration noted = ClusterNotes.latestEra(settings);
+            ClusterGeneration noted = ClusterNotes.latestGeneration(settings);
             // The disk missed that recovery, or has been restored from before it.
-            if (noted.isAfter(data.era())) {
-                new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
+            if (noted.isAfter(data.generation())) {
+                new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.generation())
+                        .delete();
                 data.enter(noted);
             }
             // A virtual machine may spend several ns on each byte, so a fast link needs many cores.
             int threads = settings.cores() < 8 ? 1 : Math.min(settings.cores() / 2, 8);
             transport = Transport.listen(
-                    settings.config().in(data.era()),
+                    settings.config().in(data.generation()),
                     settings.address(),
                     settings.local(),
                     threads,
@@ -171,9 +172,10 @@ public final class Node implements AutoCloseable {
                 TwinJvm.isThisOne(),
                 Build.id());
         Path apart = settings.stateFolder();
-        var partner = new PartnerFile(apart, settings.address(), transport.era());
-        var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.era());
-        var memo = new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.era());
+        var partner = new PartnerFile(apart, settings.address(), transport.generation());
+        var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.generation());
+        var memo =
+                new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.generation());
         var machine = new RealMachine(new VoterFolders(
                 data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
         member = new ClusterMember(settings.config(), who, transport, machine);
@@ -243,8 +245,8 @@ public final class Node implements AutoCloseable {
     }
 
     /** Completes when the node hears that the cluster has been recovered without it. It should then be closed. */
-    CompletableFuture<ClusterGeneration> laterEra() {
-        return laterEra;
+    CompletableFuture<ClusterGeneration> laterGeneration() {
+        return laterGeneration;
     }
 
     /** Completes when the node is to join as a new disk, beside a copy of its folder. It should then be closed. */
@@ -289,7 +291,7 @@ public final class Node implements AutoCloseable {
                 host.spillTo(spilled);
             }
         }
-        host.join(backlogs);
+        host.join(uncommittedBudget);
         host.useRoom(workers.roomOf(share));
         workers.watch(
                 run,
@@ -316,7 +318,7 @@ public final class Node implements AutoCloseable {
             List<Address> members = Stream.concat(onDisk.nodes().stream(), member.knownNodes().stream())
                     .toList();
             return new Reply.Inventory(
-                    new Reply.Whereabouts(transport.era(), member.disk()),
+                    new Reply.Whereabouts(transport.generation(), member.disk()),
                     new DiskContents(
                             onDisk.runs(),
                             onDisk.queued(),
@@ -340,7 +342,7 @@ public final class Node implements AutoCloseable {
 
     private Optional<String> breakdown() {
         return workers.lostCore()
-                .or(member.seats()::lostLock)
+                .or(member.replicas()::lostLock)
                 .or(() -> Optional.ofNullable(reasonToRestart))
                 .or(this::spillsInTheWay);
     }
@@ -353,13 +355,13 @@ public final class Node implements AutoCloseable {
     }
 
     private final class RealMachine implements Machine, LinkListener {
-        private final VoterDisk seats;
+        private final VoterDisk replicas;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
 
-        RealMachine(VoterDisk seats) throws IOException {
+        RealMachine(VoterDisk replicas) throws IOException {
             index = data.openIndex();
-            this.seats = seats;
+            this.replicas = replicas;
         }
 
         @Override
@@ -378,8 +380,8 @@ public final class Node implements AutoCloseable {
         }
 
         @Override
-        public VoterDisk seats() {
-            return seats;
+        public VoterDisk replicas() {
+            return replicas;
         }
 
         @Override
@@ -405,7 +407,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void joined(long history) throws IOException {
             data.joined(history);
-            notes.joinedIn(transport.era());
+            notes.joinedIn(transport.generation());
         }
 
         @Override
@@ -422,7 +424,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void leaveHistory() {
 
-            var _ = transport.loop().offload(() -> laterEra.complete(transport.era()));
+            var _ = transport.loop().offload(() -> laterGeneration.complete(transport.generation()));
         }
 
         @Override
@@ -489,18 +491,19 @@ public final class Node implements AutoCloseable {
                         index.dispute(dispute.runs());
                         return new Reply.Done();
                     });
-                case Request.EnterEra enter -> {
-                    met(enter.era());
-                    yield CompletableFuture.completedFuture(new Reply.Whereabouts(transport.era(), member.disk()));
+                case Request.EnterGeneration enter -> {
+                    met(enter.generation());
+                    yield CompletableFuture.completedFuture(
+                            new Reply.Whereabouts(transport.generation(), member.disk()));
                 }
             };
         }
 
         @Override
         public void met(ClusterGeneration other) {
-            if (other.isAfter(transport.era())) {
+            if (other.isAfter(transport.generation())) {
                 // Whoever hears of it closes the node, which the network's thread can't wait for.
-                var _ = transport.loop().offload(() -> laterEra.complete(other));
+                var _ = transport.loop().offload(() -> laterGeneration.complete(other));
             }
         }
     }

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node running through the cluster's recoveries. A node that learns of a later era stops, its folder leaves the
+ * Keeps a node running through the cluster's recoveries. A node that learns of a later generation stops, its folder leaves the
  * old one, and it starts again as if its process were new. So nothing that it held in memory crosses over. One that must part from a copy of its
  * folder does likewise.
  */
@@ -98,11 +98,11 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
         Node started = Node.start(settings);
         node = started;
         var _ = started.refusal().thenAccept(refusal::complete);
-        var _ = started.laterEra()
-                .thenAccept(era -> restart(
+        var _ = started.laterGeneration()
+                .thenAccept(generation -> restart(
                         started,
-                        "the cluster has been recovered, so this node joins its era " + era,
-                        data -> enter(era, data)));
+                        "the cluster has been recovered, so this node joins its generation " + generation,
+                        data -> enter(generation, data)));
         var _ = started.copied()
                 .thenRun(() -> restart(
                         started,
@@ -127,11 +127,11 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
         }
     }
 
-    private void enter(ClusterGeneration era, DataFolder data) throws IOException {
-        // The era may be the one that it was in, if the recovery kept a group that had been restored.
-        new ReconfigurationMarkerFile(settings.stateFolder(), settings.address(), era).delete();
-        new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.era()).delete();
-        new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), era).delete();
-        data.enter(era);
+    private void enter(ClusterGeneration generation, DataFolder data) throws IOException {
+        // The generation may be the one that it was in, if the recovery kept a group that had been restored.
+        new ReconfigurationMarkerFile(settings.stateFolder(), settings.address(), generation).delete();
+        new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.generation()).delete();
+        new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), generation).delete();
+        data.enter(generation);
     }
 }

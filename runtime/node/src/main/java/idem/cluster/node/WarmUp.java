@@ -146,13 +146,13 @@ final class WarmUp implements AutoCloseable {
     }
 
     private void prepareChecksIfLeading() {
-        if (member.seats().leading().isPresent()) {
+        if (member.replicas().leading().isPresent()) {
             checks.prepare();
         }
     }
 
     private boolean isVoter() {
-        return !member.seats().held().isEmpty();
+        return !member.replicas().held().isEmpty();
     }
 
     private int liveNodes() {

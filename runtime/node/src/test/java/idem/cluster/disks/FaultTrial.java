@@ -101,7 +101,7 @@ final class FaultTrial {
         }
     }
 
-    /** What a stage has set going, such as deleting a seat, belongs to that stage. */
+    /** What a stage has set going, such as deleting a replica, belongs to that stage. */
     private void awaitQuiet() throws InterruptedException {
         int before;
         do {

@@ -39,7 +39,7 @@ final class FaultyDisk implements AutoCloseable {
         return ("/" + root.relativize(file))
                 .replaceAll("[0-9a-f]{8}-[0-9a-f-]{27}", "ID")
                 .replaceAll("[0-9a-f]{64}", "HASH")
-                .replaceAll("control/\\d+-[0-9a-f]+", "control/SEAT")
+                .replaceAll("control/\\d+-[0-9a-f]+", "control/REPLICA")
                 .replaceAll("(?<!md)\\d+([-_]\\d+)*", "N");
     }
 

@@ -154,7 +154,7 @@ final class Site implements AutoCloseable {
         }
     }
 
-    /** Waits until every node that should be up is live, and every one of them has a seat that serves. */
+    /** Waits until every node that should be up is live, and every one of them has a replica that serves. */
     void awaitSettled() throws InterruptedException {
         await(status -> status.settled()
                 && status.live().size() == wantedCount()

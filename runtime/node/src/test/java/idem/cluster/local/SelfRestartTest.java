@@ -27,7 +27,7 @@ class SelfRestartTest {
 
     enum Loss {
         HEAP,
-        SEATS_LOCK,
+        REPLICAS_LOCK,
         FOLDER_OF_UPLOADS
     }
 
@@ -45,7 +45,8 @@ class SelfRestartTest {
                     }
                     case FOLDER_OF_UPLOADS ->
                         deleteOnceOpened(NodeFiles.of(cluster, 0).data().resolve("blobs/uploads"));
-                    case SEATS_LOCK -> lockTheSeat(NodeFiles.of(cluster, 0).data());
+                    case REPLICAS_LOCK ->
+                        lockTheReplica(NodeFiles.of(cluster, 0).data());
                 }
             }
             NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
@@ -74,7 +75,7 @@ class SelfRestartTest {
             });
         }
 
-        private static void lockTheSeat(Path data) throws IOException {
+        private static void lockTheReplica(Path data) throws IOException {
             try (Stream<Path> storage = Files.find(data, 4, (path, _) -> path.endsWith("current"))) {
                 Path lock = storage.findAny().orElseThrow().resolveSibling("in_use.lock");
                 kept = new Object[] {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DataFolderTest {
     /** A full disk can write over the mark, but could not make it again. */
     @Test
-    void aFolderThatEntersAnEraKeepsTheRoomForItsMark(@TempDir Path root) throws IOException {
+    void aFolderThatEntersAGenerationKeepsTheRoomForItsMark(@TempDir Path root) throws IOException {
         RecordCodec<CommitWatermark> marks = RecordCodec.of(CommitWatermark.class);
         try (var data = new DataFolder(root, ClusterConfig.onLoopback(List.of(Address.loopback(1))))) {
             MirroredFile.write(

@@ -144,7 +144,7 @@ class LostGroupTest {
     }
 
     @Test
-    void resultsOutliveEverySeatAndAreUnconfirmedUntilALeaderHasVouchedForThem() throws Exception {
+    void resultsOutliveEveryReplicaAndAreUnconfirmedUntilALeaderHasVouchedForThem() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             RunStatus vouched = finish(cluster);
             InProcessCluster.await(() -> cluster.addresses().stream()
@@ -189,7 +189,7 @@ class LostGroupTest {
             RunStatus unseen = finish(cluster);
             cluster.kill(majority);
             cluster.start(List.of(alone));
-            ClusterGeneration era = recover(cluster).status().era();
+            ClusterGeneration generation = recover(cluster).status().generation();
             cluster.record("after");
 
             cluster.kill(List.of(alone));
@@ -198,18 +198,18 @@ class LostGroupTest {
             Path recovered = cluster.backUp(alone);
             cluster.wipe(alone);
             cluster.start(List.of(alone));
-            cluster.awaitStatus(status -> status.era().equals(ClusterGeneration.FIRST)
+            cluster.awaitStatus(status -> status.generation().equals(ClusterGeneration.FIRST)
                     && status.live().size() == 3);
             cluster.kill(List.of(alone));
             cluster.restore(alone, recovered);
             cluster.start(List.of(alone));
 
-            cluster.awaitStatus(status -> status.era().equals(era)
+            cluster.awaitStatus(status -> status.generation().equals(generation)
                     && status.live().size() == 3
                     && status.forgotten().equals(List.of(unseen.identity())));
             assertThat(cluster.recorded()).containsExactly("before", "after");
             ClusterStatus again = recover(cluster).status();
-            assertThat(again.era()).isEqualTo(era);
+            assertThat(again.generation()).isEqualTo(generation);
             assertThat(again.forgotten()).isEmpty();
             assertThat(fetchAll(cluster, unseen.id())).isEqualTo(SQUARES);
         }
@@ -220,10 +220,11 @@ class LostGroupTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             RunStatus run = finish(cluster);
             Address node = cluster.addresses().getFirst();
-            ClusterGeneration era = ClusterGeneration.FIRST.next();
+            ClusterGeneration generation = ClusterGeneration.FIRST.next();
             try (Transport transport = Transport.client(cluster.config)) {
                 Calls calls = new Calls(transport);
-                for (Request step : List.of(new Request.EnterEra(era), new Request.FoundGroup(era))) {
+                for (Request step :
+                        List.of(new Request.EnterGeneration(generation), new Request.FoundGroup(generation))) {
                     InProcessCluster.await(() -> calls.send(node, step, Duration.ofSeconds(1))
                             .handle((reply, _) -> reply != null && !(reply instanceof Reply.NotYet))
                             .join());
@@ -232,13 +233,13 @@ class LostGroupTest {
             InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
                     && why.contains("idem cluster recover"));
 
-            assertThat(recover(cluster).status().era().number()).isEqualTo(2);
+            assertThat(recover(cluster).status().generation().number()).isEqualTo(2);
             assertThat(fetchAll(cluster, run.id())).isEqualTo(SQUARES);
         }
     }
 
     @Test
-    void theReportNamesADamagedSeatThoughThatHasBeenSetAside() throws Exception {
+    void theReportNamesADamagedReplicaThoughThatHasBeenSetAside() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             cluster.kill(cluster.addresses());
             Path snapshots = cluster.data(cluster.addresses().getFirst())

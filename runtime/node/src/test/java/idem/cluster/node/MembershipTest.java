@@ -36,7 +36,7 @@ class MembershipTest {
     Path root;
 
     @Test
-    void aKilledLeaderIsSucceededAndItsSeatGoesToASpare() throws IOException {
+    void aKilledLeaderIsSucceededAndItsReplicaGoesToASpare() throws IOException {
         try (var cluster = new InProcessCluster(root, 6)) {
             cluster.record("before");
             ClusterStatus before = cluster.client.status();
@@ -51,7 +51,7 @@ class MembershipTest {
             NodeRecord again = at(cluster.awaitSettled(6), leader);
             assertThat(again.disk()).isEqualTo(at(before, leader).disk());
             assertThat(again.node()).isEqualTo(6);
-            InProcessCluster.await(() -> seatsAt(cluster, leader).isEmpty());
+            InProcessCluster.await(() -> replicasAt(cluster, leader).isEmpty());
         }
     }
 
@@ -139,7 +139,7 @@ class MembershipTest {
     }
 
     @Test
-    void aBusyLeaderGivesUpOnASpareThatDiesWhileItsSeatIsFilled() throws IOException, InterruptedException {
+    void aBusyLeaderGivesUpOnASpareThatDiesWhileItsReplicaIsFilled() throws IOException, InterruptedException {
         try (var cluster = new InProcessCluster(root, 7);
                 Transport transport = Transport.client(cluster.config);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -147,7 +147,7 @@ class MembershipTest {
             ClusterStatus before = cluster.awaitSettled(7);
             keepBusy(before.leader().address(), transport, timer);
             List<Address> spares = sparesOf(cluster, before);
-            spares.remove(killASpareAsItTakesASeat(cluster, before));
+            spares.remove(killASpareAsItTakesAReplica(cluster, before));
             cluster.setFaults(spares.getFirst(), Faults.NONE);
 
             assertThat(cluster.awaitSettled(5).voters()).hasSize(5).contains(spares.getFirst());
@@ -156,20 +156,20 @@ class MembershipTest {
     }
 
     @Test
-    void theOnlySpareWaitsForAnotherSeatOnceItHasCostALeaderItsTerm() throws IOException, InterruptedException {
+    void theOnlySpareWaitsForAnotherReplicaOnceItHasCostALeaderItsTerm() throws IOException, InterruptedException {
         try (var cluster = new InProcessCluster(root, 6);
                 Transport transport = Transport.client(cluster.config);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             ClusterStatus before = cluster.awaitSettled(6);
             before.voters().forEach(voter -> keepBusy(voter, transport, timer));
-            Address spare = killASpareAsItTakesASeat(cluster, before);
+            Address spare = killASpareAsItTakesAReplica(cluster, before);
             cluster.start(List.of(spare));
-            List<String> lost = seatsAt(cluster, spare);
+            List<String> lost = replicasAt(cluster, spare);
 
             cluster.awaitStatus(
                     status -> status.leader().term() > before.leader().term());
             long steppedDownNs = System.nanoTime();
-            InProcessCluster.await(() -> !lost.containsAll(seatsAt(cluster, spare)));
+            InProcessCluster.await(() -> !lost.containsAll(replicasAt(cluster, spare)));
             assertThat(Duration.ofNanos(System.nanoTime() - steppedDownNs)).isGreaterThan(Duration.ofSeconds(10));
             assertThat(cluster.awaitSettled(5).voters()).hasSize(5).contains(spare);
         }
@@ -253,19 +253,19 @@ class MembershipTest {
         }
     }
 
-    /** Kills a follower, and then whichever spare is offered its seat, which it returns. */
-    private static Address killASpareAsItTakesASeat(InProcessCluster cluster, ClusterStatus status)
+    /** Kills a follower, and then whichever spare is offered its replica, which it returns. */
+    private static Address killASpareAsItTakesAReplica(InProcessCluster cluster, ClusterStatus status)
             throws InterruptedException {
         List<Address> spares = sparesOf(cluster, status);
-        // The delay leaves time to kill a spare between its taking the seat and catching up.
+        // The delay leaves time to kill a spare between its taking the replica and catching up.
         spares.forEach(spare -> cluster.setFaults(spare, Faults.NONE.withDelay(Duration.ofMillis(700), Duration.ZERO)));
         List<Address> followers = new ArrayList<>(status.voters());
         followers.remove(status.leader().address());
         cluster.kill(followers.subList(0, 1));
 
-        Predicate<Address> isSeated = spare -> !seatsAt(cluster, spare).isEmpty();
-        InProcessCluster.await(() -> spares.stream().anyMatch(isSeated));
-        Address chosen = spares.stream().filter(isSeated).findAny().orElseThrow();
+        Predicate<Address> hasReplica = spare -> !replicasAt(cluster, spare).isEmpty();
+        InProcessCluster.await(() -> spares.stream().anyMatch(hasReplica));
+        Address chosen = spares.stream().filter(hasReplica).findAny().orElseThrow();
         // Its answer to the offer must get out first.
         Thread.sleep(900);
         cluster.kill(List.of(chosen));
@@ -278,7 +278,7 @@ class MembershipTest {
         return spares;
     }
 
-    private static List<String> seatsAt(InProcessCluster cluster, Address node) {
+    private static List<String> replicasAt(InProcessCluster cluster, Address node) {
         return List.of(cluster.data(node).resolve("control").toFile().list());
     }
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real nodes that restart on machines which stay up. */
 @Execution(ExecutionMode.CONCURRENT)
 class MemoTest {
-    /** Longer than a seat takes to give up on its survey and to be elected. */
+    /** Longer than a replica takes to give up on its survey and to be elected. */
     private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(10);
 
     /** Longer than a recovery takes to notice that a node has stopped answering. */
@@ -54,7 +54,7 @@ class MemoTest {
 
     /** The disks have all that the leases promise, by terms and positions, but never knew the leader that those name. */
     @Test
-    void aLeaseOpensNoSeatOfAnotherHistory() throws IOException {
+    void aLeaseOpensNoReplicaOfAnotherHistory() throws IOException {
         try (var cluster = found(3)) {
             cluster.record("abandoned");
             cluster.kill(cluster.addresses());

@@ -32,7 +32,7 @@ class OverwrittenFolderTest {
     Path root;
 
     @Test
-    void aSeatWhoseLogEndsBeforeItsSnapshotCountsAsLost() throws IOException {
+    void aReplicaWhoseLogEndsBeforeItsSnapshotCountsAsLost() throws IOException {
         try (var cluster = new InProcessCluster(root, 2);
                 Transport transport = Transport.client(cluster.config)) {
             List<Address> nodes = cluster.addresses();
@@ -80,7 +80,7 @@ class OverwrittenFolderTest {
     }
 
     @Test
-    void aFolderThatKeptOnlyItsEraJoins() throws Exception {
+    void aFolderThatKeptOnlyItsGenerationJoins() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address founder = cluster.addresses().getFirst();
             Path backup = cluster.backUp(founder);

@@ -16,7 +16,7 @@ class PairLinkTest {
     Path root;
 
     @Test
-    void twoVotersWhoseLinkIsBrokenGiveASeatToANodeThatReachesBoth() throws IOException {
+    void twoVotersWhoseLinkIsBrokenGiveAReplicaToANodeThatReachesBoth() throws IOException {
         try (var cluster = new InProcessCluster(root, 2)) {
             cluster.record("before");
             Set<Address> other = Set.of(cluster.addresses().getLast());

@@ -34,7 +34,7 @@ class ReturningDiskTest {
 
     /** The backup is from before a recovery, which the returning node had followed. */
     @Test
-    void aDiskOfAnEraThatHasNoGroupDoesNotStopAWorkingCluster() throws IOException {
+    void aDiskOfAGenerationThatHasNoGroupDoesNotStopAWorkingCluster() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = cluster.newAddress();
             try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
@@ -50,7 +50,7 @@ class ReturningDiskTest {
     /** Nothing on the restored side knows of the recovery, so it is no different from an old group that must end. */
     @Test
     @OpenBug(name = "later-era-disk-stops-a-restored-cluster", symptom = "a leader answers", sometimes = true)
-    void norDoesOneOfAnEraWhoseGroupHasGone() throws IOException {
+    void norDoesOneOfAGenerationWhoseGroupHasGone() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = cluster.newAddress();
             try (var data = new DataFolder(cluster.data(returning), cluster.config)) {
@@ -64,7 +64,7 @@ class ReturningDiskTest {
         }
     }
 
-    /** The returning disk has no seat, and a mark from after the backup. */
+    /** The returning disk has no replica, and a mark from after the backup. */
     @Test
     void aDiskThatARecoveryDidNotSeeDoesNotHaltTheGroupThatItKept() throws IOException, InterruptedException {
         try (var cluster = new InProcessCluster(root, 1)) {
@@ -89,12 +89,12 @@ class ReturningDiskTest {
 
             cluster.start(List.of(returning));
 
-            assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
+            assertThat(cluster.awaitSettled(2).generation()).isEqualTo(ClusterGeneration.FIRST);
         }
     }
 
     /**
-     * The returning disk has no seat, and knows of a recovery after the backup, at a higher version than the group's. Only
+     * The returning disk has no replica, and knows of a recovery after the backup, at a higher version than the group's. Only
      * one that came after the restore can have given the disk's history up.
      */
     @ParameterizedTest
@@ -124,7 +124,7 @@ class ReturningDiskTest {
             cluster.start(List.of(returning));
 
             if (since) {
-                assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
+                assertThat(cluster.awaitSettled(2).generation()).isEqualTo(ClusterGeneration.FIRST);
             } else {
                 InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
                         && why.contains("halted"));
@@ -135,7 +135,7 @@ class ReturningDiskTest {
     /** The operator's copy of the cluster's folder is from before the recovery too, and the node's is not. */
     @Test
     @Timeout(240)
-    void aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra() throws Exception {
+    void aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterGeneration() throws Exception {
         Path nodes = root.resolve("nodes");
         Address address = FreePorts.onLoopback(1).getFirst();
         Path data = root.resolve("data");
@@ -145,12 +145,12 @@ class ReturningDiskTest {
         Folders.delete(data.resolve("control"));
         ClusterConfig first = ClusterConfig.load(root.resolve("operators"));
 
-        for (int era = 1; era <= 2; era++) {
+        for (int generation = 1; generation <= 2; generation++) {
             try (NodeRunner _ = NodeRunner.start(
                             new NodeSettings(ClusterConfig.load(nodes), address, "only", data, 1, false, false));
                     Recovery recovery = Recovery.survey(first, List.of())) {
-                assertThat(recovery.carryOut(0).status().era().number()).isEqualTo(era);
-                while (ClusterConfig.load(nodes).era().number() < era) {
+                assertThat(recovery.carryOut(0).status().generation().number()).isEqualTo(generation);
+                while (ClusterConfig.load(nodes).generation().number() < generation) {
                     Thread.sleep(50);
                 }
             }

@@ -147,7 +147,7 @@ class SavedCopiesTest {
                 blob,
                 List.of(),
                 start.line(),
-                start.course(),
+                start.execution(),
                 List.of(new SavedResult("result", blob)),
                 RunTrace.EMPTY,
                 null,

@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ways in which real nodes once began, or went on with, a history that lacked a saved run. */
 @Execution(ExecutionMode.CONCURRENT)
 class SecondHistoryTest {
-    /** Longer than a seat takes to close, to find no leader, and to elect itself. */
+    /** Longer than a replica takes to close, to find no leader, and to elect itself. */
     private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(7);
 
     @TempDir
@@ -108,7 +108,7 @@ class SecondHistoryTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"control", "control/0-0/00000000-0000-0000-0000-000000000001"})
-    void aLoneSeatWhoseFilesVanishStaysClosed(String files) throws IOException {
+    void aLoneReplicaWhoseFilesVanishStaysClosed(String files) throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             cluster.record("saved");
             Address node = cluster.addresses().getFirst();
@@ -163,7 +163,7 @@ class SecondHistoryTest {
 
             cluster.start(later);
 
-            assertThat(cluster.awaitSettled(2).era()).isEqualTo(ClusterGeneration.FIRST);
+            assertThat(cluster.awaitSettled(2).generation()).isEqualTo(ClusterGeneration.FIRST);
             recover(cluster, List.of());
             assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
         }
@@ -336,7 +336,7 @@ class SecondHistoryTest {
             cluster.start(List.of(old));
 
             InProcessCluster.await(() -> Files.exists(cluster.data(old).resolve("era")));
-            // It has no port while it changes eras, so it can't be cut off as the closing cluster would do.
+            // It has no port while it changes generations, so it can't be cut off as the closing cluster would do.
             cluster.kill(List.of(old));
         }
     }

@@ -181,7 +181,7 @@ class StrandedResultsTest {
             Path backup = cluster.backUp(voter);
             goOnUnderTheSameLeader(cluster);
             cluster.kill(List.of(voter));
-            Address witness = copyWithoutItsSeat(cluster);
+            Address witness = copyWithoutItsReplica(cluster);
             cluster.restore(voter, backup);
             Files.delete(DataFolder.indexIn(cluster.data(voter)));
             store(cluster, voter, identity);
@@ -245,7 +245,7 @@ class StrandedResultsTest {
         }
     }
 
-    /** Returns the holder, which is down, and has no seat. */
+    /** Returns the holder, which is down, and has no replica. */
     private static Address restoreBesideAHolder(InProcessCluster cluster, Lead lead, boolean saved) throws IOException {
         List<Address> founder = cluster.addresses();
         long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
@@ -263,7 +263,7 @@ class StrandedResultsTest {
             InProcessCluster.await(() -> leaderOfTheMark(cluster.data(founder.getFirst())) != leaderOfTheMark(backup));
             cluster.kill(founder);
         }
-        Address holder = copyWithoutItsSeat(cluster);
+        Address holder = copyWithoutItsReplica(cluster);
         store(cluster, holder, identity);
         if (saved) {
             new ResultIndex(DataFolder.indexIn(cluster.data(holder)))
@@ -276,7 +276,7 @@ class StrandedResultsTest {
     }
 
     /** Returns a new node, whose disk knows all that the founder's does. */
-    private static Address copyWithoutItsSeat(InProcessCluster cluster) throws IOException {
+    private static Address copyWithoutItsReplica(InProcessCluster cluster) throws IOException {
         Address node = cluster.newAddress();
         Path data = cluster.data(node);
         cluster.restore(node, cluster.data(cluster.addresses().getFirst()));

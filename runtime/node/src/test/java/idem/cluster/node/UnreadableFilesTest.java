@@ -87,13 +87,13 @@ class UnreadableFilesTest {
     }
 
     @Test
-    void anEraThatCannotBeReadIsNotTakenForTheFirst() throws IOException {
+    void aGenerationThatCannotBeReadIsNotTakenForTheFirst() throws IOException {
         try (var data = new DataFolder(root, CONFIG)) {
             data.enter(ClusterGeneration.FIRST.next());
             spoil(root.resolve("era"));
             spoil(root.resolve("era.mirror"));
 
-            assertThatThrownBy(data::era).hasMessageContaining("can't be read");
+            assertThatThrownBy(data::generation).hasMessageContaining("can't be read");
         }
     }
 

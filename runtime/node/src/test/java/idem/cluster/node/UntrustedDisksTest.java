@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each case of docs/failures.md, against real nodes. */
 @Execution(ExecutionMode.CONCURRENT)
 class UntrustedDisksTest {
-    /** Longer than a closed seat waits for a leader and then for silent peers, with time for an election on top. */
+    /** Longer than a closed replica waits for a leader and then for silent peers, with time for an election on top. */
     private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(7);
 
     @TempDir

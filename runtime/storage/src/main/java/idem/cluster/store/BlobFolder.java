@@ -60,7 +60,7 @@ public final class BlobFolder implements Volume {
     /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
 
-    private record Copy(String sha256, RetentionClass shelf) {}
+    private record Copy(String sha256, RetentionClass retentionClass) {}
 
     private final TemporaryFiles drafts;
     private final Path copies;
@@ -145,12 +145,12 @@ public final class BlobFolder implements Volume {
     public void write(BlobRequest.Write write) throws IOException {
         Path whole = drafts.write(
                 write,
-                write.shelf() instanceof RetentionClass.Checkpoint
+                write.retentionClass() instanceof RetentionClass.Checkpoint
                         ? roomForLayers()
                         : freeBytes() - BlobStore.HEADROOM_BYTES);
         if (whole != null) {
             try {
-                shelve(whole, new Copy(write.sha256(), write.shelf()));
+                shelve(whole, new Copy(write.sha256(), write.retentionClass()));
             } catch (IOException e) {
                 Files.deleteIfExists(whole);
                 throw e;
@@ -258,14 +258,14 @@ public final class BlobFolder implements Volume {
         // What a whole epoch has not used is not needed.
         drafts.dropSpares();
         BiPredicate<RetentionClass, String> unwanted =
-                (shelf, sha256) -> shelf instanceof RetentionClass.Checkpoint(long of, int epoch)
+                (retentionClass, sha256) -> retentionClass instanceof RetentionClass.Checkpoint(long of, int epoch)
                         && of == run
                         && !retention.keeps(epoch, sha256);
         drafts.drop(unwanted);
         for (String sha256 : layers.hashes()) {
-            for (RetentionClass shelf : layers.shelvesOf(sha256)) {
-                if (unwanted.test(shelf, sha256)) {
-                    recycle(new Copy(sha256, shelf));
+            for (RetentionClass retentionClass : layers.shelvesOf(sha256)) {
+                if (unwanted.test(retentionClass, sha256)) {
+                    recycle(new Copy(sha256, retentionClass));
                 }
             }
         }
@@ -293,11 +293,12 @@ public final class BlobFolder implements Volume {
 
     /** A checkpoint can be recomputed, so its pieces' checksums are enough, and it is not hashed again by each holder. */
     private void shelve(Path whole, Copy copy) throws IOException {
-        if (copy.shelf instanceof RetentionClass.Durable && !Sha256.of(whole).equals(copy.sha256)) {
+        if (copy.retentionClass instanceof RetentionClass.Durable
+                && !Sha256.of(whole).equals(copy.sha256)) {
             throw new WrongHashException(copy.sha256, whole);
         }
         synchronized (this) {
-            if (copy.shelf instanceof RetentionClass.Durable && Files.notExists(pathOf(copy))) {
+            if (copy.retentionClass instanceof RetentionClass.Durable && Files.notExists(pathOf(copy))) {
                 unsynced.add(copy.sha256);
             }
             Files.move(whole, pathOf(copy), StandardCopyOption.ATOMIC_MOVE);
@@ -342,14 +343,14 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized void trust(Copy copy) {
-        if (copy.shelf instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
+        if (copy.retentionClass instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
             readBackMs.put(copy.sha256, nowMs());
             unreadable.remove(copy.sha256);
         }
     }
 
     private synchronized void doubt(Copy copy) {
-        if (copy.shelf instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
+        if (copy.retentionClass instanceof RetentionClass.Durable && writtenMs.containsKey(copy.sha256)) {
             readBackMs.remove(copy.sha256);
             unreadable.add(copy.sha256);
         }
@@ -376,10 +377,10 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized void index(Copy copy) {
-        if (copy.shelf instanceof RetentionClass.Durable) {
+        if (copy.retentionClass instanceof RetentionClass.Durable) {
             writtenMs.merge(copy.sha256, nowMs(), (oldMs, nowMs) -> Math.max(oldMs + 1, nowMs));
         } else {
-            layers.add(copy.sha256, copy.shelf, pathOf(copy).toFile().length());
+            layers.add(copy.sha256, copy.retentionClass, pathOf(copy).toFile().length());
         }
     }
 
@@ -394,25 +395,25 @@ public final class BlobFolder implements Volume {
     }
 
     private synchronized void forget(Copy copy) throws IOException {
-        if (copy.shelf instanceof RetentionClass.Durable) {
+        if (copy.retentionClass instanceof RetentionClass.Durable) {
             writtenMs.remove(copy.sha256);
             readBackMs.remove(copy.sha256);
             unreadable.remove(copy.sha256);
             unsynced.remove(copy.sha256);
         }
-        layers.remove(copy.sha256, copy.shelf);
+        layers.remove(copy.sha256, copy.retentionClass);
     }
 
     private synchronized List<Copy> copiesOf(String sha256) {
         return Stream.concat(
                         Stream.of(new RetentionClass.Durable()).filter(_ -> writtenMs.containsKey(sha256)),
                         layers.shelvesOf(sha256).stream())
-                .map(shelf -> new Copy(sha256, shelf))
+                .map(retentionClass -> new Copy(sha256, retentionClass))
                 .toList();
     }
 
     private Path pathOf(Copy copy) {
-        String name = switch (copy.shelf) {
+        String name = switch (copy.retentionClass) {
             case RetentionClass.Durable _ -> copy.sha256;
             case RetentionClass.Checkpoint(long run, int epoch) -> copy.sha256 + "_" + run + "_" + epoch;
         };

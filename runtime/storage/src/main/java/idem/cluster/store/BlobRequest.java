@@ -23,7 +23,7 @@ public sealed interface BlobRequest {
     /** One piece of an upload. Pieces come in order, and the answer to the last means that the blob is synced. The bytes come last, so that they are sent straight from the blob. */
     record Write(
             long upload,
-            RetentionClass shelf,
+            RetentionClass retentionClass,
             String sha256,
             int size,
             int offset,

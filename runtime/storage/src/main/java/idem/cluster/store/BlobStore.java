@@ -132,7 +132,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** The same few disks every time, which keeps connections few, and on other machines, which outlive this one. */
     private Supplier<List<Disk>> candidatesFor(Content content) {
-        if (content.shelf() instanceof RetentionClass.Checkpoint) {
+        if (content.retentionClass() instanceof RetentionClass.Checkpoint) {
             int turn = layersPut++;
             return () -> disks.forCheckpoint(id, turn);
         }

@@ -7,17 +7,17 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A blob on its way to a shelf. */
+/** A blob on its way to the disk. */
 record Content(
-        RetentionClass shelf,
+        RetentionClass retentionClass,
         String sha256,
         byte[] bytes,
         @Nullable ResultLabel label) {
     /** What a slowish disk needs to sync a byte: 25 MB/s. */
     private static final long SYNC_NS_PER_BYTE = 40;
 
-    static Content of(RetentionClass shelf, byte[] bytes) {
-        return new Content(shelf, Sha256.of(bytes), bytes, null);
+    static Content of(RetentionClass retentionClass, byte[] bytes) {
+        return new Content(retentionClass, Sha256.of(bytes), bytes, null);
     }
 
     static Content ofResult(ResultLabel label, byte[] bytes) {
@@ -46,7 +46,14 @@ record Content(
     BlobRequest.Write write(long upload, int offset, int mostBytes) {
         var piece = new SharedBytes(bytes, offset, Math.min(mostBytes, bytes.length - offset), null);
         return new BlobRequest.Write(
-                upload, shelf, sha256, bytes.length, offset, checksum(piece), offset == 0 ? label : null, piece);
+                upload,
+                retentionClass,
+                sha256,
+                bytes.length,
+                offset,
+                checksum(piece),
+                offset == 0 ? label : null,
+                piece);
     }
 
     long syncAllowanceNs() {

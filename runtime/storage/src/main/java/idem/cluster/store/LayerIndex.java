@@ -13,7 +13,7 @@ import java.util.Set;
 /**
  * Knows which of a {@link BlobFolder}'s copies are layers of checkpoints, and how much room they take. It is thread-safe.
  *
- * <p>A layer that repair has copied is on the durable shelf. An empty file marks it as a layer, so that it is collected as soon
+ * <p>A layer that repair has copied is in the durable retention class. An empty file marks it as a layer, so that it is collected as soon
  * as no checkpoint needs it, though both this node and the leader have restarted. Without the mark it would go later, as an orphan.
  */
 final class LayerIndex {
@@ -38,8 +38,8 @@ final class LayerIndex {
         return totalBytes;
     }
 
-    synchronized void add(String sha256, RetentionClass shelf, long bytes) {
-        Long before = sizesByHash.computeIfAbsent(sha256, _ -> new HashMap<>()).put(shelf, bytes);
+    synchronized void add(String sha256, RetentionClass retentionClass, long bytes) {
+        Long before = sizesByHash.computeIfAbsent(sha256, _ -> new HashMap<>()).put(retentionClass, bytes);
         totalBytes += bytes - Objects.requireNonNullElse(before, 0L);
     }
 
@@ -53,8 +53,8 @@ final class LayerIndex {
     }
 
     /** Does nothing for a copy that is no layer. It may block on the disk. */
-    void remove(String sha256, RetentionClass shelf) throws IOException {
-        if (forget(sha256, shelf) && shelf instanceof RetentionClass.Durable) {
+    void remove(String sha256, RetentionClass retentionClass) throws IOException {
+        if (forget(sha256, retentionClass) && retentionClass instanceof RetentionClass.Durable) {
             Files.deleteIfExists(marks.resolve(sha256));
         }
     }
@@ -75,12 +75,12 @@ final class LayerIndex {
                 .toList();
     }
 
-    private synchronized boolean forget(String sha256, RetentionClass shelf) {
+    private synchronized boolean forget(String sha256, RetentionClass retentionClass) {
         Map<RetentionClass, Long> sizes = sizesByHash.get(sha256);
-        if (sizes == null || !sizes.containsKey(shelf)) {
+        if (sizes == null || !sizes.containsKey(retentionClass)) {
             return false;
         }
-        totalBytes -= Objects.requireNonNull(sizes.remove(shelf));
+        totalBytes -= Objects.requireNonNull(sizes.remove(retentionClass));
         if (sizes.isEmpty()) {
             sizesByHash.remove(sha256);
         }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Copies a committed checkpoint's layer again as soon as it has lost a holder. Its shard writes it anew for the next commit, but
  * while machines keep going there may be no next commit. It also brings the layers of fallbacks to the servers. Only the repairer's loop may call it.
  *
- * <p>The new copy goes on the durable shelf, where no commit deletes it, and is collected from here once no checkpoint needs it.
+ * <p>The new copy goes in the durable retention class, where no commit deletes it, and is collected from here once no checkpoint needs it.
  * The ledger does not hear of it: a new leader finds it in a survey, in which the disk says that it is a layer.
  */
 final class LayerRepairer {

@@ -86,7 +86,7 @@ final class Put {
     }
 
     private void stopIfAbandoned() {
-        if (stored == null && content.shelf() instanceof RetentionClass.Checkpoint) {
+        if (stored == null && content.retentionClass() instanceof RetentionClass.Checkpoint) {
             uploads.values().forEach(Upload::stop);
         }
     }
@@ -98,8 +98,8 @@ final class Put {
 
     private void review() {
         ReplicationPolicy policy = disks.policy();
-        CopyRule quorum = policy.quorum(content.shelf());
-        CopyRule target = policy.target(content.shelf());
+        CopyRule quorum = policy.quorum(content.retentionClass());
+        CopyRule target = policy.target(content.retentionClass());
         if (quorum.isMetBy(idsOf(inState(Upload.State.SYNCED)))) {
             stored = new BlobRef(content.sha256(), content.bytes().length, holders(target));
             operation.result.complete(stored);
@@ -111,7 +111,7 @@ final class Put {
             return;
         }
         noteRefusals();
-        if (content.shelf() instanceof RetentionClass.Checkpoint && hasLongLackedRoom(quorum)) {
+        if (content.retentionClass() instanceof RetentionClass.Checkpoint && hasLongLackedRoom(quorum)) {
             throw new DisksFullException(refusals.firstEntry().getValue());
         }
         Optional<String> shortage = wasShort ? Optional.empty() : shortage(quorum);

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Says where copies and seats go. It is a pure function of the cluster's membership, and immutable.
+ * Says where copies and replicas go. It is a pure function of the cluster's membership, and immutable.
  *
  * <p>A durable blob is saved on a majority of the voters, so any majority that keeps the control group going has a copy. One
  * more voter gets it too, so a save need not wait for the slowest, and a voter can be replaced by an empty one without the
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * </pre>
  *
  * A checkpoint can be computed again, so it goes to any three machines, of which two must sync it. Only those go to workers,
- * so the table counts servers. Where nodes name their zones, seats and copies are spread over those too.
+ * so the table counts servers. Where nodes name their zones, replicas and copies are spread over those too.
  */
 public final class ReplicationPolicy {
     public static final ReplicationPolicy EMPTY = new ReplicationPolicy(List.of(), 0, 0);
@@ -38,7 +38,7 @@ public final class ReplicationPolicy {
     private static final String STAYING_LACK =
             "too few undrained machines can store any more (%2$s); free some space, add nodes, or undo a drain";
     private static final String VOTER_LACK = "fewer than %d of the voters' machines can store any more (%s); free some"
-            + " space, or drain a full voter, whose seat then passes to a spare node";
+            + " space, or drain a full voter, whose replica then passes to a spare node";
 
     private static final String ZONE_LACK = "voters in fewer than %d zones can store any more (%s); free some space";
 
@@ -65,7 +65,7 @@ public final class ReplicationPolicy {
     /**
      * Counts machines that are merely unreachable too: a node that is cut off must not take itself for a majority.
      *
-     * @param unknownVoters how many seats are at addresses where no node has joined; each may be another machine
+     * @param unknownVoters how many replicas are at addresses where no node has joined; each may be another machine
      * @param awaitedMachines how many of a new cluster's first nodes have yet to join
      */
     public ReplicationPolicy(Collection<Site> known, int unknownVoters, int awaitedMachines) {
@@ -173,47 +173,47 @@ public final class ReplicationPolicy {
     }
 
     /**
-     * Lists the disks whose nodes may take a seat beside some that are serving. A group that was founded with several seats on
-     * one machine is kept up there, for as long as there is no other. Only the zones with the fewest seats are listed.
+     * Lists the disks whose nodes may take a replica beside some that are serving. A group that was founded with several replicas on
+     * one machine is kept up there, for as long as there is no other. Only the zones with the fewest replicas are listed.
      */
-    public Stream<Disk> spares(Collection<Integer> serving, int seats) {
+    public Stream<Disk> spares(Collection<Integer> serving, int replicas) {
         Set<String> taken = machinesOf(serving);
-        boolean crowded = seats > 1 && machines == 1;
+        boolean crowded = replicas > 1 && machines == 1;
         List<Site> spares = sites.values().stream()
                 .filter(site -> site.server() && site.live() && site.stays())
                 .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.machine()))
                 .toList();
-        long fewest = bearsOneSeatPerZone(serving, site -> site.live() && site.stays())
+        long fewest = bearsOneReplicaPerZone(serving, site -> site.live() && site.stays())
                 ? 0
                 : spares.stream()
-                        .mapToLong(site -> seatsBeside(site.disk().id(), serving))
+                        .mapToLong(site -> replicasBeside(site.disk().id(), serving))
                         .min()
                         .orElse(0);
-        return spares.stream().map(Site::disk).filter(disk -> seatsBeside(disk.id(), serving) == fewest);
+        return spares.stream().map(Site::disk).filter(disk -> replicasBeside(disk.id(), serving) == fewest);
     }
 
-    /** Says whether the {@code serving} seats would be spread more evenly over the zones if one of them passed to a spare. */
+    /** Says whether the {@code serving} replicas would be spread more evenly over the zones if one of them passed to a spare. */
     public boolean isInCrowdedZone(int disk, Collection<Integer> serving) {
         return zones > 1
                 && spares(serving, serving.size())
-                        .anyMatch(spare -> seatsBeside(spare.id(), serving) + 1 < seatsBeside(disk, serving));
+                        .anyMatch(spare -> replicasBeside(spare.id(), serving) + 1 < replicasBeside(disk, serving));
     }
 
-    /** Says whether a seat's machine has one of the others, in a group that could do better than to be all on one, or its zone has one too many. */
-    public boolean isSurplusSeat(int disk, Collection<Integer> others) {
+    /** Says whether a replica's machine has one of the others, in a group that could do better than to be all on one, or its zone has one too many. */
+    public boolean isSurplusReplica(int disk, Collection<Integer> others) {
         Set<String> taken = machinesOf(others);
         return (taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk))))
-                || (bearsOneSeatPerZone(others, _ -> true) && seatsBeside(disk, others) > 0);
+                || (bearsOneReplicaPerZone(others, _ -> true) && replicasBeside(disk, others) > 0);
     }
 
     /** Returns what must have synced a blob before its put completes. */
-    CopyRule quorum(RetentionClass shelf) {
-        return shelf instanceof RetentionClass.Checkpoint ? checkpointQuorum : quorum;
+    CopyRule quorum(RetentionClass retentionClass) {
+        return retentionClass instanceof RetentionClass.Checkpoint ? checkpointQuorum : quorum;
     }
 
     /** Returns the copies that a put aims for, and that repair keeps of a durable blob. */
-    CopyRule target(RetentionClass shelf) {
-        return shelf instanceof RetentionClass.Checkpoint ? checkpointTarget : target;
+    CopyRule target(RetentionClass retentionClass) {
+        return retentionClass instanceof RetentionClass.Checkpoint ? checkpointTarget : target;
     }
 
     /**
@@ -284,11 +284,11 @@ public final class ReplicationPolicy {
     }
 
     /**
-     * Says whether a group should keep to one seat in each zone. Three seats in three zones outlive any zone. So do five, with
+     * Says whether a group should keep to one replica in each zone. Three replicas in three zones outlive any zone. So do five, with
      * two in a zone at most, but the {@code counted} servers may not allow that.
      */
-    private boolean bearsOneSeatPerZone(Collection<Integer> seats, Predicate<Site> counted) {
-        return zonesOf(seats).distinct().count() >= 3
+    private boolean bearsOneReplicaPerZone(Collection<Integer> replicas, Predicate<Site> counted) {
+        return zonesOf(replicas).distinct().count() >= 3
                 && sites.values().stream()
                                 .filter(counted.and(Site::server))
                                 .collect(Collectors.groupingBy(
@@ -300,15 +300,15 @@ public final class ReplicationPolicy {
                         < 5;
     }
 
-    /** Counts the seats that stay in a disk's zone. */
-    private long seatsBeside(int disk, Collection<Integer> seats) {
+    /** Counts the replicas that stay in a disk's zone. */
+    private long replicasBeside(int disk, Collection<Integer> replicas) {
         Site site = sites.get(disk);
-        return site == null ? 0 : zonesOf(seats).filter(site.zone()::equals).count();
+        return site == null ? 0 : zonesOf(replicas).filter(site.zone()::equals).count();
     }
 
-    private Stream<String> zonesOf(Collection<Integer> seats) {
-        return seats.stream()
-                .flatMap(seat -> Stream.ofNullable(sites.get(seat)))
+    private Stream<String> zonesOf(Collection<Integer> replicas) {
+        return replicas.stream()
+                .flatMap(replica -> Stream.ofNullable(sites.get(replica)))
                 .filter(Site::stays)
                 .map(Site::zone);
     }

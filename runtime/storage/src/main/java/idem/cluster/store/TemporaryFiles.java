@@ -59,7 +59,8 @@ final class TemporaryFiles {
             dropSpares();
             throw new IOException("the disk of " + folder + " is full");
         }
-        return byUpload.computeIfAbsent(write.upload(), upload -> new Draft(upload, write.shelf(), write.sha256()))
+        return byUpload.computeIfAbsent(
+                        write.upload(), upload -> new Draft(upload, write.retentionClass(), write.sha256()))
                 .write(write);
     }
 
@@ -88,7 +89,7 @@ final class TemporaryFiles {
     /** Drops the uploads that are {@code unwanted}, by their shelves and hashes. */
     void drop(BiPredicate<RetentionClass, String> unwanted) throws IOException {
         for (Draft draft : List.copyOf(byUpload.values())) {
-            if (unwanted.test(draft.shelf, draft.sha256)) {
+            if (unwanted.test(draft.retentionClass, draft.sha256)) {
                 draft.drop();
             }
         }
@@ -100,16 +101,16 @@ final class TemporaryFiles {
 
     private final class Draft {
         private final long upload;
-        private final RetentionClass shelf;
+        private final RetentionClass retentionClass;
         private final String sha256;
         private final Path path;
         private long writtenBytes;
         private long writtenNs = nanoClock.getAsLong();
         private boolean ended;
 
-        Draft(long upload, RetentionClass shelf, String sha256) {
+        Draft(long upload, RetentionClass retentionClass, String sha256) {
             this.upload = upload;
-            this.shelf = shelf;
+            this.retentionClass = retentionClass;
             this.sha256 = sha256;
             Path spare = spares.poll();
             path = spare == null ? newName() : spare;

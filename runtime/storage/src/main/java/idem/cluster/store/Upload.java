@@ -74,7 +74,7 @@ final class Upload {
     }
 
     private void sendNext() {
-        if (content.shelf() instanceof RetentionClass.Checkpoint && disks.pacesCheckpoints()) {
+        if (content.retentionClass() instanceof RetentionClass.Checkpoint && disks.pacesCheckpoints()) {
             queued = true;
             disks.uploadWindow(disk).enter(this::send);
         } else {

@@ -95,12 +95,12 @@ class ReplicationPolicyTest {
     @Test
     void aCheckpointGoesToAnyThreeMachines() {
         ReplicationPolicy policy = policy(12, FIVE, Set.of(), Set.of());
-        var shelf = new RetentionClass.Checkpoint(1, 1);
+        var retentionClass = new RetentionClass.Checkpoint(1, 1);
 
-        assertThat(policy.target(shelf).additions(List.of(), lastFirst(12)))
+        assertThat(policy.target(retentionClass).additions(List.of(), lastFirst(12)))
                 .extracting(Disk::id)
                 .containsExactly(11, 10, 9);
-        assertThat(policy.quorum(shelf).isMetBy(List.of(10, 11))).isTrue();
+        assertThat(policy.quorum(retentionClass).isMetBy(List.of(10, 11))).isTrue();
     }
 
     private static List<Integer> placed(ReplicationPolicy policy, int machines) {

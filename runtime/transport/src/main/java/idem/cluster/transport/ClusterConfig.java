@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param founders the nodes that the cluster began with, and through which others find it
  * @param credentials for mutual TLS, or null if the cluster is confined to loopback
  * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
- * @param era the one that a node's data folder is in. A client reaches nodes of that era, or of a later one.
+ * @param generation the one that a node's data folder is in. A client reaches nodes of that generation, or of a later one.
  * @param folder where it is kept, or null if nowhere
  */
 public record ClusterConfig(
@@ -29,7 +29,7 @@ public record ClusterConfig(
         List<Address> founders,
         @Nullable Credentials credentials,
         int directUpTo,
-        ClusterGeneration era,
+        ClusterGeneration generation,
         @Nullable Path folder) {
     public static final int USUAL_DIRECT_UP_TO = 48;
 
@@ -97,9 +97,9 @@ public record ClusterConfig(
     }
 
     /** Notes a recovery, unless a later one is. Clients then pass over the nodes that have not followed it, and nodes follow it as they start. */
-    public static void enter(Path folder, ClusterGeneration era) throws IOException {
-        if (era.isAfter(load(folder).era)) {
-            append(folder, "era=" + era);
+    public static void enter(Path folder, ClusterGeneration generation) throws IOException {
+        if (generation.isAfter(load(folder).generation)) {
+            append(folder, "era=" + generation);
         }
     }
 

@@ -3,8 +3,8 @@ package idem.cluster.transport;
 import idem.verifier.stored.Tag;
 
 /**
- * The time between two recoveries of a cluster. Nodes of different eras never exchange more than a greeting, and the one
- * in the earlier era then leaves it for good, unless the other has yet to join a control group in its own.
+ * The time between two recoveries of a cluster. Nodes of different generations never exchange more than a greeting, and the one
+ * in the earlier generation then leaves it for good, unless the other has yet to join a control group in its own.
  *
  * @param number how many recoveries led up to it
  * @param draw is random, and orders two recoveries that did not know of each other
@@ -16,7 +16,7 @@ public record ClusterGeneration(@Tag(1) int number, @Tag(2) long draw) implement
     public static ClusterGeneration parse(String text) {
         String[] parts = text.split("-", -1);
         if (parts.length != 2) {
-            throw new IllegalArgumentException("'" + text + "' does not name an era");
+            throw new IllegalArgumentException("'" + text + "' does not name a generation");
         }
         return new ClusterGeneration(Integer.parseInt(parts[0]), Long.parseUnsignedLong(parts[1], 16));
     }

@@ -312,12 +312,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         Peer proven = authenticate(context, theirs.peer());
         if (ours.isAcrossRecoveryFrom(theirs)) {
-            // Either end may be the one that is behind, so both must hear the other's era.
+            // Either end may be the one that is behind, so both must hear the other's generation.
             if (!dialled) {
                 writeNow(context, answer);
             }
             if (!theirs.tentative()) {
-                links.receiver().met(theirs.era());
+                links.receiver().met(theirs.generation());
             }
             throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");
         }

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The first frame in each direction. The dialler speaks first. Without TLS, a {@link Challenge} stands in for the id.
  *
  * <pre>
- * UTF-8 lines: cluster id | JDK version | Idem's build, " with protocol ", its version | lane | life | address, or "client" | era | "tentative", if it is
+ * UTF-8 lines: cluster id | JDK version | Idem's build, " with protocol ", its version | lane | life | address, or "client" | generation | "tentative", if it is
  * </pre>
  *
- * @param tentative whether the node has yet to join a control group in its era, which may then never have had one
+ * @param tentative whether the node has yet to join a control group in its generation, which may then never have had one
  */
 record Hello(
         String cluster,
@@ -22,7 +22,7 @@ record Hello(
         int protocol,
         Lane lane,
         Peer peer,
-        ClusterGeneration era,
+        ClusterGeneration generation,
         boolean tentative) {
     static final int MAX_BYTES = 1024;
 
@@ -36,7 +36,7 @@ record Hello(
     private static final String WITH = " with protocol ";
 
     static Hello of(ClusterConfig config, Lane lane, Peer self) {
-        return new Hello(config.id(), Build.JDK, Build.IDEM, Protocol.VERSION, lane, self, config.era(), false);
+        return new Hello(config.id(), Build.JDK, Build.IDEM, Protocol.VERSION, lane, self, config.generation(), false);
     }
 
     static Hello parse(Frame frame) throws ProtocolException {
@@ -64,12 +64,13 @@ record Hello(
     }
 
     Hello withCluster(String other) {
-        return new Hello(other, jdk, build, protocol, lane, peer, era, tentative);
+        return new Hello(other, jdk, build, protocol, lane, peer, generation, tentative);
     }
 
-    /** No node is in an era before the first, so nobody needs to be told of that one. */
+    /** No node is in a generation before the first, so nobody needs to be told of that one. */
     Hello asTentative() {
-        return new Hello(cluster, jdk, build, protocol, lane, peer, era, !era.equals(ClusterGeneration.FIRST));
+        return new Hello(
+                cluster, jdk, build, protocol, lane, peer, generation, !generation.equals(ClusterGeneration.FIRST));
     }
 
     Frame toFrame() {
@@ -77,13 +78,21 @@ record Hello(
         String life = Long.toString(peer.life());
         return Frame.ofHandshake(
                 Frame.Kind.HELLO,
-                String.join("\n", cluster, jdk, build + WITH + protocol, lane.name(), life, address, era.toString())
+                String.join(
+                                "\n",
+                                cluster,
+                                jdk,
+                                build + WITH + protocol,
+                                lane.name(),
+                                life,
+                                address,
+                                generation.toString())
                         + (tentative ? "\n" + TENTATIVE : ""));
     }
 
     /** Says whether both ends are nodes, and a recovery lies between them. */
     boolean isAcrossRecoveryFrom(Hello other) {
-        return peer.address() != null && other.peer.address() != null && !era.equals(other.era);
+        return peer.address() != null && other.peer.address() != null && !generation.equals(other.generation);
     }
 
     /** Says why this end can't work with the other, in words for the other's operator, or returns null if it can. */
@@ -97,7 +106,7 @@ record Hello(
             return OTHER_PROTOCOL + "Idem " + build + WITH + protocol + ", not " + other.build + WITH + other.protocol
                     + "; use builds of one protocol everywhere, and stop every node to go from one protocol to another";
         }
-        if (peer.address() != null && other.peer.address() == null && other.era.isAfter(era)) {
+        if (peer.address() != null && other.peer.address() == null && other.generation.isAfter(generation)) {
             return "it has not followed the recovery that the cluster's folder names; start the recovered nodes, or if"
                     + " they are lost, see `idem cluster recover`";
         }

@@ -8,6 +8,6 @@ public interface LinkListener {
     /** The peer's machine says that nothing listens there: the process is dead, or not yet started. */
     default void refused(Address peer) {}
 
-    /** A node of another era has greeted this one, and was turned away. */
+    /** A node of another generation has greeted this one, and was turned away. */
     default void met(ClusterGeneration other) {}
 }

@@ -25,7 +25,7 @@ public interface Links extends AutoCloseable {
         /** The peer's machine says that nothing listens there. */
         void refused(Address peer);
 
-        /** A node of another era has greeted this one, and was turned away. */
+        /** A node of another generation has greeted this one, and was turned away. */
         void met(ClusterGeneration other);
     }
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The nodes that pass on the calls of this one's seats, or might. Those calls can't follow the grid, which needs a leader. It is thread-safe. */
+/** The nodes that pass on the calls of this one's replicas, or might. Those calls can't follow the grid, which needs a leader. It is thread-safe. */
 public final class RaftRelays {
     private static final int MOST_CANDIDATES = 4;
 
@@ -26,7 +26,7 @@ public final class RaftRelays {
         byPeer.remove(peer);
     }
 
-    /** Takes note of a node that is looking for the leader. It may have neither joined nor any seat. */
+    /** Takes note of a node that is looking for the leader. It may have neither joined nor any replica. */
     public synchronized void heardFrom(Address node) {
         candidates.addLast(node);
         if (candidates.size() > MOST_CANDIDATES) {

@@ -62,7 +62,7 @@ public final class RoundTrips {
                 .reduce(TRIPS_ALLOWED * stalls.usualNs(), Math::max));
     }
 
-    /** Returns the same for a seat's new server, which keeps its timeouts for as long as it runs. */
+    /** Returns the same for a replica's new server, which keeps its timeouts for as long as it runs. */
     public Duration lastingAllowance() {
         return Duration.ofNanos(Math.max(allowance().toNanos(), TRIPS_ALLOWED * stalls.expectedNs()));
     }

@@ -29,7 +29,7 @@ public final class Transport implements AutoCloseable {
     private static final int DETOURS_IN_TROUBLE = 4;
 
     private final Peer self;
-    private final ClusterGeneration era;
+    private final ClusterGeneration generation;
     private final Links links;
     private final Loop loop;
     private final Handlers handlers = new Handlers();
@@ -43,8 +43,8 @@ public final class Transport implements AutoCloseable {
         this(links, ClusterGeneration.FIRST);
     }
 
-    private Transport(Links links, ClusterGeneration era) {
-        this.era = era;
+    private Transport(Links links, ClusterGeneration generation) {
+        this.generation = generation;
         this.links = links;
         self = links.self();
         loop = links.loop();
@@ -64,7 +64,7 @@ public final class Transport implements AutoCloseable {
                 config, address, threads, allowFaults, Runtime.getRuntime().maxMemory());
     }
 
-    /** Does the same, with its socket at {@code local}, for a node whose greetings draw nobody into its era until it has joined a control group there. */
+    /** Does the same, with its socket at {@code local}, for a node whose greetings draw nobody into its generation until it has joined a control group there. */
     public static Transport listen(
             ClusterConfig config,
             Address address,
@@ -101,7 +101,7 @@ public final class Transport implements AutoCloseable {
         config.checkAllowed(address);
         config.checkAllowed(local);
         var links = new TcpLinks(config, address, threads, heapBytes);
-        var transport = new Transport(links, config.era());
+        var transport = new Transport(links, config.generation());
         transport.onRequest(Service.PING, (_, body) -> CompletableFuture.completedFuture(body));
         if (allowFaults) {
             FaultInjection.serve(transport, links);
@@ -129,8 +129,8 @@ public final class Transport implements AutoCloseable {
         return loop;
     }
 
-    public ClusterGeneration era() {
-        return era;
+    public ClusterGeneration generation() {
+        return generation;
     }
 
     public Grid grid() {
@@ -280,7 +280,7 @@ public final class Transport implements AutoCloseable {
         return roundTrips;
     }
 
-    public RaftRelays goBetweens() {
+    public RaftRelays raftRelays() {
         return raftRelays;
     }
 

@@ -53,8 +53,8 @@ class AdmissionTest {
         answerTo(node, message);
         answerTo(node, good, oversized);
         for (int protocol : new int[] {Protocol.VERSION - 1, Protocol.VERSION + 1}) {
-            var other =
-                    new Hello(good.cluster(), good.jdk(), "9.0.1", protocol, Lane.BULK, good.peer(), good.era(), false);
+            var other = new Hello(
+                    good.cluster(), good.jdk(), "9.0.1", protocol, Lane.BULK, good.peer(), good.generation(), false);
             assertThat(answerTo(node, other)).contains("not 9.0.1 with protocol " + protocol);
         }
         Transport stranger = ends.client(ClusterConfig.onLoopback(config.founders()));

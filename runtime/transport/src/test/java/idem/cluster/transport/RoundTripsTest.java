@@ -44,7 +44,7 @@ class RoundTripsTest {
         assertThat(trips.allowance()).isZero();
     }
 
-    /** Only a seat's timers tell of stalls, and the node may be given its next seat much later. */
+    /** Only a replica's timers tell of stalls, and the node may be given its next replica much later. */
     @Test
     void stallsAreForgottenThoughNoTimerTellsOfAnyMore() {
         for (int stall = 0; stall < 3; stall++) {

@@ -74,14 +74,14 @@ class TransportTest {
     @Test
     void aRequestFailsWithItsHandlersMessageOrTimesOut() {
         b.transport().onRequest(Service.RAFT, (_, _) -> {
-            throw new IllegalStateException("no seat");
+            throw new IllegalStateException("no replica");
         });
         b.transport().onRequest(Service.BLOBS, (_, _) -> new CompletableFuture<>());
         for (Transport caller : List.of(client, b.transport())) {
             assertThatThrownBy(caller.request(b.address(), Service.RAFT, PING, Ends.PATIENCE)::get)
                     .cause()
                     .isInstanceOf(RequestFailedException.class)
-                    .hasMessage("no seat");
+                    .hasMessage("no replica");
             assertThatThrownBy(caller.request(b.address(), Service.BLOBS, PING, Duration.ofMillis(50))::get)
                     .hasCauseInstanceOf(TimeoutException.class);
         }

@@ -46,7 +46,7 @@ public final class Metrics {
                 "Whether the node can take work",
                 Tags.empty(),
                 node.whyNotReady().isEmpty() ? 1 : 0);
-        node.metrics().ifPresent(vitals -> metrics.addVitals(Tags.empty(), vitals));
+        node.metrics().ifPresent(processMetrics -> metrics.addProcessMetrics(Tags.empty(), processMetrics));
         return metrics.scrape();
     }
 
@@ -69,7 +69,7 @@ public final class Metrics {
                 gauge("node.up", "Whether the node is live and answers", tags, answer == null ? 0 : 1);
                 gauge("node.draining", "Whether the node is draining", tags, node.draining() ? 1 : 0);
                 if (answer != null) {
-                    addVitals(tags, answer.vitals());
+                    addProcessMetrics(tags, answer.processMetrics());
                 }
             }
         }
@@ -82,13 +82,13 @@ public final class Metrics {
         inspection.runs().forEach(this::addRun);
     }
 
-    private void addVitals(Tags tags, ProcessMetrics vitals) {
-        gauge("node.heap.used.bytes", "Heap in use, garbage included", tags, vitals.heapUsedBytes());
-        gauge("node.heap.max.bytes", "The heap's limit", tags, vitals.heapMaxBytes());
-        gauge("node.disk.free.bytes", "Free space under the data folder", tags, vitals.diskFreeBytes());
-        counter("node.gc.seconds", "Time spent collecting garbage", tags, vitals.gcMs() / 1e3);
-        counter("node.sent.bytes", "Bytes sent to other processes", tags, vitals.sentBytes());
-        counter("node.received.bytes", "Bytes received from other processes", tags, vitals.receivedBytes());
+    private void addProcessMetrics(Tags tags, ProcessMetrics processMetrics) {
+        gauge("node.heap.used.bytes", "Heap in use, garbage included", tags, processMetrics.heapUsedBytes());
+        gauge("node.heap.max.bytes", "The heap's limit", tags, processMetrics.heapMaxBytes());
+        gauge("node.disk.free.bytes", "Free space under the data folder", tags, processMetrics.diskFreeBytes());
+        counter("node.gc.seconds", "Time spent collecting garbage", tags, processMetrics.gcMs() / 1e3);
+        counter("node.sent.bytes", "Bytes sent to other processes", tags, processMetrics.sentBytes());
+        counter("node.received.bytes", "Bytes received from other processes", tags, processMetrics.receivedBytes());
     }
 
     private void addRun(RunInspection run) {

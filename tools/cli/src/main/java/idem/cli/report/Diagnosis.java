@@ -29,16 +29,16 @@ record Diagnosis(List<String> troubles, String pace) {
 
     static Diagnosis of(RunInspection run) {
         List<String> troubles = new ArrayList<>(stuckShards(run));
-        if (!run.status().holdup().isEmpty()) {
-            troubles.addFirst(run.status().holdup());
+        if (!run.status().blockedReason().isEmpty()) {
+            troubles.addFirst(run.status().blockedReason());
         }
         if (run.shardsSeen() < run.shards()) {
             troubles.add((run.shards() - run.shardsSeen()) + " of " + run.shards()
                     + " shards did not answer, and the tables leave them out: they are starting, waiting for a core,"
                     + " or on a node that is silent");
         }
-        run.objects().stoppages().stream()
-                .filter(stoppage -> stoppage.example().doing() == ObjectActivity.HALTED)
+        run.objects().blockedGroups().stream()
+                .filter(blockedGroup -> blockedGroup.example().doing() == ObjectActivity.HALTED)
                 .limit(MOST_OF_A_KIND)
                 .forEach(halted -> troubles.add(halted.example().name() + " "
                         + halted.example().describe()
@@ -60,10 +60,10 @@ record Diagnosis(List<String> troubles, String pace) {
         List<String> stuck = new ArrayList<>();
         run.hosts().forEach((node, host) -> {
             for (UnresponsiveShard silence : host.silent()) {
-                CoreActivity occupation = silence.occupation();
-                if (occupation != null && occupation.stage() == CoreActivity.Stage.OBJECTS) {
+                CoreActivity coreActivity = silence.coreActivity();
+                if (coreActivity != null && coreActivity.stage() == CoreActivity.Stage.OBJECTS) {
                     stuck.add(
-                            occupation.object() + " has not let go of its core on " + node.address()
+                            coreActivity.object() + " has not let go of its core on " + node.address()
                                     + (silence.location().isEmpty() ? "" : ", at " + silence.location())
                                     + "; code in a constructor, or called by the JDK, can't be paused, and holds up checkpoints");
                 }

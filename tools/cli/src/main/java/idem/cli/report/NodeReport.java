@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's health, for people and for scripts.
  *
- * @param vitals null if it did not answer
+ * @param processMetrics null if it did not answer
  * @param hosted its parts in the runs that were asked about
  */
-record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals, Collection<HostView> hosted) {
+record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics processMetrics, Collection<HostView> hosted) {
     /** The order in which an operator wants them, when there is no room for all. */
     static final Comparator<NodeReport> MOST_NOTABLE_FIRST = Comparator.comparing(
                     (NodeReport report) -> report.health().equals("ok"))
@@ -33,7 +33,8 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
         String role = roleOf(node, inspection.status());
         return answer == null
                 ? new NodeReport(node, role, null, List.of())
-                : new NodeReport(node, role, answer.vitals(), answer.runs().values());
+                : new NodeReport(
+                        node, role, answer.processMetrics(), answer.runs().values());
     }
 
     static Table table(List<NodeReport> reports) {
@@ -47,7 +48,7 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
         if (!node.isLive()) {
             return StatusReport.word(node.standing());
         }
-        if (vitals == null) {
+        if (processMetrics == null) {
             return "silent";
         }
         if (hasFullDisk()) {
@@ -56,22 +57,24 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
         if (hasFailingDisk()) {
             return "disk fails";
         }
-        if (vitals.diskFreeBytes() < LITTLE_DISK_BYTES) {
+        if (processMetrics.diskFreeBytes() < LITTLE_DISK_BYTES) {
             return "low on disk";
         }
-        if (vitals.gcShare() > MUCH_GC) {
+        if (processMetrics.gcShare() > MUCH_GC) {
             return "low on heap";
         }
         return node.draining() ? "draining" : "ok";
     }
 
     boolean hasFullDisk() {
-        return vitals != null && BlobStore.isFull(vitals.diskFreeBytes());
+        return processMetrics != null && BlobStore.isFull(processMetrics.diskFreeBytes());
     }
 
     /** With little room, what it could not store may only have been too large. */
     boolean hasFailingDisk() {
-        return vitals != null && vitals.diskUnwritable() && vitals.diskFreeBytes() >= LITTLE_DISK_BYTES;
+        return processMetrics != null
+                && processMetrics.diskUnwritable()
+                && processMetrics.diskFreeBytes() >= LITTLE_DISK_BYTES;
     }
 
     Json json() {
@@ -88,17 +91,17 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
                 .put("draining", node.draining())
                 .put("role", role)
                 .put("health", health());
-        return vitals == null
+        return processMetrics == null
                 ? json
                 : json.put("shards", shards())
                         .put("busy_cores", busyCores())
-                        .put("uptime_seconds", vitals.uptimeMs() / 1e3)
-                        .put("gc_seconds", vitals.gcMs() / 1e3)
-                        .put("heap_used_bytes", vitals.heapUsedBytes())
-                        .put("heap_max_bytes", vitals.heapMaxBytes())
-                        .put("disk_free_bytes", vitals.diskFreeBytes())
-                        .put("sent_bytes", vitals.sentBytes())
-                        .put("received_bytes", vitals.receivedBytes());
+                        .put("uptime_seconds", processMetrics.uptimeMs() / 1e3)
+                        .put("gc_seconds", processMetrics.gcMs() / 1e3)
+                        .put("heap_used_bytes", processMetrics.heapUsedBytes())
+                        .put("heap_max_bytes", processMetrics.heapMaxBytes())
+                        .put("disk_free_bytes", processMetrics.diskFreeBytes())
+                        .put("sent_bytes", processMetrics.sentBytes())
+                        .put("received_bytes", processMetrics.receivedBytes());
     }
 
     private void addTo(Table table) {
@@ -106,7 +109,7 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
         String part = node.isServer() && role.equals("worker") ? "server" : role;
         String place = (node.who().zone().isEmpty() ? "" : node.who().zone() + "/")
                 + node.who().machine();
-        if (vitals == null) {
+        if (processMetrics == null) {
             table.add(address, health(), part, place, "", "", "", "", "");
         } else {
             table.add(
@@ -116,9 +119,9 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics vitals,
                     place,
                     Units.count(shards()),
                     Units.cores(busyCores()) + " of " + node.who().cores(),
-                    Units.bytes(vitals.heapUsedBytes()) + " of " + Units.bytes(vitals.heapMaxBytes()),
-                    Units.percent(vitals.gcShare()),
-                    Units.bytes(vitals.diskFreeBytes()));
+                    Units.bytes(processMetrics.heapUsedBytes()) + " of " + Units.bytes(processMetrics.heapMaxBytes()),
+                    Units.percent(processMetrics.gcShare()),
+                    Units.bytes(processMetrics.diskFreeBytes()));
         }
     }
 

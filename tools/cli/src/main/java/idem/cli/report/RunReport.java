@@ -29,7 +29,7 @@ public record RunReport(RunInspection run) {
         ObjectSummary objects = run.objects();
         lines.addAll(classTable(objects.classes()).lines(MOST_GROUPS));
         lines.addAll(objectLines("BUSIEST", objects.busiest()));
-        lines.addAll(waitTable(objects.stoppages()).lines(MOST_GROUPS));
+        lines.addAll(waitTable(objects.blockedGroups()).lines(MOST_GROUPS));
         var awaited = new Table(">WAITING", "MOST OF ALL FOR");
         objects.commonCauses().stream()
                 .limit(MOST_OBJECTS)
@@ -56,7 +56,7 @@ public record RunReport(RunInspection run) {
                 .put("deepest", objects.deepest().stream().map(RunReport::json).toList())
                 .put(
                         "stopped",
-                        objects.stoppages().stream().map(RunReport::json).toList())
+                        objects.blockedGroups().stream().map(RunReport::json).toList())
                 .put(
                         "awaited",
                         objects.commonCauses().stream()
@@ -100,13 +100,13 @@ public record RunReport(RunInspection run) {
         return table.lines(MOST_OBJECTS);
     }
 
-    private static Table waitTable(List<BlockedGroup> stoppages) {
+    private static Table waitTable(List<BlockedGroup> blockedGroups) {
         var table = new Table(">STOPPED", "CLASS", ">QUEUED", "SUCH AS");
-        stoppages.forEach(stoppage -> table.add(
-                Units.count(stoppage.objects()),
-                stoppage.example().type(),
-                Units.count(stoppage.queued()),
-                stoppage.example().name() + " " + stoppage.example().describe()));
+        blockedGroups.forEach(blockedGroup -> table.add(
+                Units.count(blockedGroup.objects()),
+                blockedGroup.example().type(),
+                Units.count(blockedGroup.queued()),
+                blockedGroup.example().name() + " " + blockedGroup.example().describe()));
         return table;
     }
 
@@ -135,10 +135,10 @@ public record RunReport(RunInspection run) {
                 .put("queued", object.queued());
     }
 
-    private static Json json(BlockedGroup stoppage) {
+    private static Json json(BlockedGroup blockedGroup) {
         return new Json()
-                .put("objects", stoppage.objects())
-                .put("queued", stoppage.queued())
-                .put("example", json(stoppage.example()));
+                .put("objects", blockedGroup.objects())
+                .put("queued", blockedGroup.queued())
+                .put("example", json(blockedGroup.example()));
     }
 }

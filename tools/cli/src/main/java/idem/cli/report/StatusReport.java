@@ -37,7 +37,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .toList();
         List<String> lines = new ArrayList<>();
         lines.add(status.live().size() + " of " + nodes.size() + " nodes are live"
-                + (status.seated() ? "" : "; the control group is short of a voter, or changing"));
+                + (status.groupIsWhole() ? "" : "; the control group is short of a voter, or changing"));
         Map<String, Long> builds = Builds.count(status.nodes());
         if (builds.size() > 1) {
             builds.forEach((build, count) ->

@@ -23,10 +23,10 @@ import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
- * Lets leaders write to a seat one call at a time, and confirms only what the seat then holds.
+ * Lets leaders write to a replica one call at a time, and confirms only what the replica then holds.
  *
  * <p>Ratis checks an append under its lock, but writes it afterwards. In between, a later leader could commit the entry
- * that is about to be replaced, or the seat could be elected for it. So here the lock is held until the log has changed.
+ * that is about to be replaced, or the replica could be elected for it. So here the lock is held until the log has changed.
  *
  * <p>The sync comes later still. If a new leader's entry arrives while an old leader's is being synced at the same index,
  * Ratis takes it for a repeat, confirms it, and keeps the old one. A snapshot that arrives then drops the write, whose
@@ -39,17 +39,17 @@ final class AppendSerializer {
     private volatile boolean inDoubt;
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request, RaftServer server) throws IOException {
-        RaftServer.Division seat =
+        RaftServer.Division replica =
                 server.getDivision(server.getGroupIds().iterator().next());
         AppendEntriesReplyProto reply = request.getEntriesCount() == 0
                 ? heartbeat(request, server)
-                : alone(() -> followAndWrite(request, server, seat));
+                : alone(() -> followAndWrite(request, server, replica));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             if (inDoubt) {
-                throw new IOException("a write to this seat's log has failed, so it must be opened again");
+                throw new IOException("a write to this replica's log has failed, so it must be opened again");
             }
-            requireSynced(seat.getRaftLog(), reply.getNextIndex() - 1);
-            requireTerm(seat, request.getLeaderTerm());
+            requireSynced(replica.getRaftLog(), reply.getNextIndex() - 1);
+            requireTerm(replica, request.getLeaderTerm());
         }
         return reply;
     }
@@ -59,7 +59,7 @@ final class AppendSerializer {
     }
 
     /**
-     * Makes a write that comes from no leader, if the seat's log is fit for it. The seat is first made a follower in the
+     * Makes a write that comes from no leader, if the replica's log is fit for it. The replica is first made a follower in the
      * heartbeat's term, so that neither it nor an earlier leader can change the log between the test and the write.
      */
     <T> T withoutLeader(
@@ -72,7 +72,7 @@ final class AppendSerializer {
             if (!fit.getAsBoolean()
                     || heartbeat(heartbeat, server).getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS
                     || !fit.getAsBoolean()) {
-                throw new IOException("this seat has moved on");
+                throw new IOException("this replica has moved on");
             }
             return write.get();
         });
@@ -84,8 +84,8 @@ final class AppendSerializer {
     }
 
     private AppendEntriesReplyProto followAndWrite(
-            AppendEntriesRequestProto request, RaftServer server, RaftServer.Division seat) throws IOException {
-        if (!seat.getInfo().isFollower()) {
+            AppendEntriesRequestProto request, RaftServer server, RaftServer.Division replica) throws IOException {
+        if (!replica.getInfo().isFollower()) {
             // Giving up a role waits for threads that need the lock, so a heartbeat brings that about first.
             AppendEntriesReplyProto reply =
                     heartbeat(request.toBuilder().clearEntries().build(), server);
@@ -95,9 +95,9 @@ final class AppendSerializer {
         }
         CompletableFuture<AppendEntriesReplyProto> synced;
         // This monitor is Ratis's lock. Despite its name, the call returns only once the log in memory has changed.
-        synchronized (seat) {
-            if (!seat.getInfo().isFollower()) {
-                throw new IOException("this seat is standing for election");
+        synchronized (replica) {
+            if (!replica.getInfo().isFollower()) {
+                throw new IOException("this replica is standing for election");
             }
             synced = server.appendEntriesAsync(committingOnlyWhatItNames(request));
         }
@@ -143,11 +143,11 @@ final class AppendSerializer {
         }
     }
 
-    /** The seat may have voted during the sync. A leader whose term is over gains nothing by a confirmation. */
-    private static void requireTerm(RaftServer.Division seat, long term) throws IOException {
+    /** The replica may have voted during the sync. A leader whose term is over gains nothing by a confirmation. */
+    private static void requireTerm(RaftServer.Division replica, long term) throws IOException {
         // Ratis holds this monitor from judging a candidate until it has adopted its term.
-        synchronized (seat) {
-            if (seat.getInfo().getCurrentTerm() != term) {
+        synchronized (replica) {
+            if (replica.getInfo().getCurrentTerm() != term) {
                 throw new IOException("term " + term + " is over");
             }
         }
@@ -156,7 +156,7 @@ final class AppendSerializer {
     private <T> T alone(CheckedSupplier<T, IOException> write) throws IOException {
         try {
             if (!writing.tryLock(Timeouts.ANSWER.toMillis(), TimeUnit.MILLISECONDS)) {
-                throw new IOException("an earlier write to this seat's log is not over");
+                throw new IOException("an earlier write to this replica's log is not over");
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -46,8 +46,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
- * Carries one seat's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. Whatever
- * a call commits the seat to is in its {@link VoteFile} first.
+ * Carries one replica's Raft calls over the node's transport, in both directions, as far as its {@link Fence} allows. Whatever
+ * a call commits the replica to is in its {@link VoteFile} first.
  */
 final class CarriedRpc implements RaftServerRpc, ServerFactory {
     /** Ratis makes this by reflection, from its name, and then hands it the parameters. */
@@ -63,7 +63,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
-    private final VoterId seat;
+    private final VoterId replica;
     private final Calls calls;
     private final Fence fence;
     private final VoterStorage files;
@@ -73,11 +73,11 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final UnknownCandidates unknownCandidates;
     private final AppendSerializer appendSerializer = new AppendSerializer();
     private final Function<RaftPeerId, Optional<Address>> configured;
-    /** Ratis names a seat here before it joins the configuration. */
+    /** Ratis names a replica here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
 
     CarriedRpc(
-            VoterId seat,
+            VoterId replica,
             Calls calls,
             Fence fence,
             VoterStorage files,
@@ -85,7 +85,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             Supplier<Set<Long>> draws,
             UnknownCandidates unknownCandidates,
             Function<RaftPeerId, Optional<Address>> configured) {
-        this.seat = seat;
+        this.replica = replica;
         this.calls = calls;
         this.fence = fence;
         this.files = files;
@@ -102,7 +102,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         return parameters;
     }
 
-    /** Hands a peer's call to this seat's server, and blocks until it has answered. */
+    /** Hands a peer's call to this replica's server, and blocks until it has answered. */
     byte[] deliver(Request.Raft call, RaftServer server) throws IOException {
         MessageLite reply = switch (call.kind()) {
             case VOTE, VOTE_FOR_ESTABLISHED -> {
@@ -158,7 +158,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         require(admits(request) && fence.mayCampaign());
         recordVoteFor(request);
         fence.promise(vote.current().term(), own.get().log());
-        Request.Raft.Kind kind = own.get().seating().established().contains(seat)
+        Request.Raft.Kind kind = own.get().configuration().established().contains(replica)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
         return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), kind, request));
@@ -204,7 +204,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public InetSocketAddress getInetSocketAddress() {
         return InetSocketAddress.createUnresolved(
-                seat.address().host(), seat.address().port());
+                replica.address().host(), replica.address().port());
     }
 
     // The transport belongs to the node, and mends its own connections.
@@ -239,7 +239,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 server.getDivision(server.getGroupIds().iterator().next()).getInfo();
         RaftPeerId leader = info.getLeaderId();
         if (info.isLeader()) {
-            throw new IOException("seat " + seat.id() + " leads");
+            throw new IOException("replica " + replica.id() + " leads");
         }
         long term = Math.max(info.getCurrentTerm(), end.term());
         vote.record(term, VoteFile.NOBODY);
@@ -255,7 +255,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 .build();
     }
 
-    /** A candidate ignores a vote from a seat that owns to an empty log. Here the fence has judged whether that is safe. */
+    /** A candidate ignores a vote from a replica that owns to an empty log. Here the fence has judged whether that is safe. */
     private RequestVoteReplyProto leaveToRatis(RequestVoteRequestProto request, RaftServer server) throws IOException {
         JoiningVoter.wakeFor(request, server);
         RequestVoteReplyProto answer = server.requestVote(request);
@@ -266,7 +266,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         return answer.toBuilder().clearLastEntry().build();
     }
 
-    /** A group of one that is becoming a pair elects its first seat even if the fence has stopped every call for votes. */
+    /** A group of one that is becoming a pair elects its first replica even if the fence has stopped every call for votes. */
     private void lead(long term) throws IOException {
         require(fence.admitsLeader(term) && files.failure().isEmpty());
     }
@@ -298,7 +298,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private void recordVoteFor(RequestVoteRequestProto request) throws IOException {
         String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
         if (!request.getPreVote() && !vote.record(request.getCandidateTerm(), candidate)) {
-            throw new IOException("seat " + seat.id() + " has voted otherwise, or has gone on to a later term");
+            throw new IOException("replica " + replica.id() + " has voted otherwise, or has gone on to a later term");
         }
     }
 
@@ -313,7 +313,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
 
     private void require(boolean admitted) throws IOException {
         if (!admitted) {
-            throw new IOException("seat " + seat.id() + " was restarted, and has not shown that it is current");
+            throw new IOException("replica " + replica.id() + " was restarted, and has not shown that it is current");
         }
     }
 
@@ -321,7 +321,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
-                .orElseThrow(() -> new IOException("seat " + peer + " has left the group"));
+                .orElseThrow(() -> new IOException("replica " + peer + " has left the group"));
         Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
@@ -329,10 +329,10 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
             return ((Reply.Raft) (kind.isSnapshot() ? calls.failingSlowly(reply) : reply).get()).body();
         } catch (ExecutionException e) {
-            throw new IOException("seat " + peer + " at " + address + " did not answer", e.getCause());
+            throw new IOException("replica " + peer + " at " + address + " did not answer", e.getCause());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("stopped while calling seat " + peer);
+            throw new InterruptedIOException("stopped while calling replica " + peer);
         }
     }
 }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * Room that a voter holds for its log, as a file of ballast. The store stops short of filling a disk, but other programs
  * don't, and without room for a few entries there is no leader to say where any result is.
  *
- * <p>It is given up only as a seat opens, and a part at a time, since whatever filled the disk may take that part too.
+ * <p>It is given up only as a replica opens, and a part at a time, since whatever filled the disk may take that part too.
  */
 final class DiskBallast {
     private static final int MIB = 1 << 20;

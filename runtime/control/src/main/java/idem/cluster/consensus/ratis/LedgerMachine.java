@@ -52,7 +52,7 @@ final class LedgerMachine extends BaseStateMachine {
     private final Runnable onChange;
     private volatile Ledger ledger = Ledger.EMPTY;
 
-    /** @param mayLead says whether the seat's fence admits its own log */
+    /** @param mayLead says whether the replica's fence admits its own log */
     LedgerMachine(VoterStorage files, BooleanSupplier mayLead, Runnable onChange) {
         this.mayLead = mayLead;
         this.files = files;
@@ -159,17 +159,17 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
-    /** A seat that is its whole group is elected without a call. Ratis tells of it before it logs anything in that term. */
+    /** A replica that is its whole group is elected without a call. Ratis tells of it before it logs anything in that term. */
     @Override
-    public void notifyLeaderChanged(RaftGroupMemberId seat, @Nullable RaftPeerId leader) {
-        if (seat.getPeerId().equals(leader)) {
+    public void notifyLeaderChanged(RaftGroupMemberId replica, @Nullable RaftPeerId leader) {
+        if (replica.getPeerId().equals(leader)) {
             try {
                 if (!mayLead.getAsBoolean()) {
                     files.spoil();
                 }
                 DivisionInfo info =
-                        getServer().join().getDivision(seat.getGroupId()).getInfo();
-                files.vote().record(info.getCurrentTerm(), seat.getPeerId().toString());
+                        getServer().join().getDivision(replica.getGroupId()).getInfo();
+                files.vote().record(info.getCurrentTerm(), replica.getPeerId().toString());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

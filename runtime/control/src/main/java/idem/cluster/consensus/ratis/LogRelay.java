@@ -20,7 +20,7 @@ import org.apache.ratis.server.storage.FileChunkReader;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
-/** Sends a seat's log to one that is behind it, in a leader's calls but with no term. {@link CarriedRpc} takes them in. */
+/** Sends a replica's log to one that is behind it, in a leader's calls but with no term. {@link CarriedRpc} takes them in. */
 final class LogRelay {
     private static final int BATCH_BYTES = 1 << 20;
 
@@ -54,7 +54,7 @@ final class LogRelay {
                 batch.setPreviousLog(previous.toProto());
             }
             if (end == null || !end.equals(log.getLastEntryTermIndex())) {
-                throw new IOException("this seat's log changed while it was read");
+                throw new IOException("this replica's log changed while it was read");
             }
             var reply =
                     AppendEntriesReplyProto.parseFrom(rpc.call(header, Request.Raft.Kind.RELAYED_LOG, batch.build()));

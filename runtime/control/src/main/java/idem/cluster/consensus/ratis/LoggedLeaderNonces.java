@@ -10,7 +10,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the leaders in a seat's log. A seat that has just been opened has applied only its snapshot, so the rest is read. */
+/** Finds the leaders in a replica's log. A replica that has just been opened has applied only its snapshot, so the rest is read. */
 final class LoggedLeaderNonces {
     /** No {@link Entry.TermBegun} is larger, so larger entries are not decoded. */
     private static final int MOST_BYTES = 32;

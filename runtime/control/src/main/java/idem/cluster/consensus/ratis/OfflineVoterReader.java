@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a seat's files say, read without a server and without changing them. It reads as far as it can, and keeps what
+ * What a replica's files say, read without a server and without changing them. It reads as far as it can, and keeps what
  * came before any damage.
  *
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
@@ -43,24 +43,24 @@ public record OfflineVoterReader(
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
     private static final Logger LOG = LoggerFactory.getLogger(OfflineVoterReader.class);
 
-    /** Reads each seat in a node's folder of seats. */
-    public static List<OfflineVoterReader> readAll(Path seats) {
-        return foldersIn(seats).map(seat -> read(seat)).toList();
+    /** Reads each replica in a node's folder of replicas. */
+    public static List<OfflineVoterReader> readAll(Path replicas) {
+        return foldersIn(replicas).map(replica -> read(replica)).toList();
     }
 
-    public static boolean existsIn(Path seats) {
-        return foldersIn(seats).findAny().isPresent();
+    public static boolean existsIn(Path replicas) {
+        return foldersIn(replicas).findAny().isPresent();
     }
 
-    private static Stream<Path> foldersIn(Path seats) {
-        File[] folders = Objects.requireNonNullElse(seats.toFile().listFiles(), new File[0]);
+    private static Stream<Path> foldersIn(Path replicas) {
+        File[] folders = Objects.requireNonNullElse(replicas.toFile().listFiles(), new File[0]);
         return Stream.of(folders)
                 .filter(folder -> VoterId.isId(folder.getName()))
                 .map(File::toPath);
     }
 
-    private static OfflineVoterReader read(Path seat) {
-        List<Path> files = VoterFolders.contents(seat);
+    private static OfflineVoterReader read(Path replica) {
+        List<Path> files = VoterFolders.contents(replica);
         Replay replay = new Replay();
         for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
             if (replay.startFrom(snapshot.file(), snapshot.index())) {
@@ -95,7 +95,7 @@ public record OfflineVoterReader(
      */
     static RunListing unlessUncommitted(RunRecord run) {
         RunListing listing = run.listing();
-        long number = run.state().course().hasBegun() ? run.id() : RunListing.NO_NUMBER;
+        long number = run.state().execution().hasBegun() ? run.id() : RunListing.NO_NUMBER;
         if (run.state().phase() != Phase.FINISHED) {
             return new RunListing(
                     number, run.identity(), listing.origin(), null, List.of(), listing.results(), run.lifecycle());

@@ -10,15 +10,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the node that was offered the second seat when this one last voted alone, for as long as it may not be alone. It
+ * Names the node that was offered the second replica when this one last voted alone, for as long as it may not be alone. It
  * is a {@link MirroredFile} in the cluster's folder, so an old copy of the data folder does not bring an old one back.
  */
 public final class PartnerFile {
     private final Path file;
     private volatile @Nullable Address partner;
 
-    public PartnerFile(Path folder, Address node, ClusterGeneration era) throws IOException {
-        file = folder.resolve("partner-" + suffix(node, era));
+    public PartnerFile(Path folder, Address node, ClusterGeneration generation) throws IOException {
+        file = folder.resolve("partner-" + suffix(node, generation));
         partner = MirroredFile.readAndMend(file)
                 .map(bytes -> Address.parse(new String(bytes, StandardCharsets.UTF_8)))
                 .orElse(null);
@@ -29,9 +29,9 @@ public final class PartnerFile {
         }
     }
 
-    /** Several nodes may share the folder, and each era has a group of its own. */
-    static String suffix(Address node, ClusterGeneration era) {
-        return era + "-" + node.toString().replaceAll("[^\\w.-]", "_");
+    /** Several nodes may share the folder, and each generation has a group of its own. */
+    static String suffix(Address node, ClusterGeneration generation) {
+        return generation + "-" + node.toString().replaceAll("[^\\w.-]", "_");
     }
 
     Optional<Address> get() {

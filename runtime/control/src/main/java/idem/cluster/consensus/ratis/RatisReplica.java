@@ -62,12 +62,12 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
-/** One seat's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
+/** One replica's running Ratis server. A node that never makes one never loads Ratis. It is thread-safe. */
 final class RatisReplica implements Replica {
-    /** Seats are told apart by their names, and clusters by the transport, so every group can have the same id. */
+    /** Replicas are told apart by their names, and clusters by the transport, so every group can have the same id. */
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
 
-    private final VoterId seat;
+    private final VoterId replica;
     private final Fence fence;
     private final Duration allowance;
 
@@ -84,37 +84,43 @@ final class RatisReplica implements Replica {
     private final ExecutorService requests = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("raft-requests").daemon().factory());
 
-    /** The seats that a change under way is to end with. */
+    /** The replicas that a change under way is to end with. */
     private volatile List<VoterId> wanted = List.of();
 
     private @Nullable Long unwrittenSinceNs;
 
     /**
-     * @param founders the first configuration, if the seat is in it and has all of its log; otherwise empty
+     * @param founders the first configuration, if the replica is in it and has all of its log; otherwise empty
      * @param nodes how many the cluster began with
      */
     RatisReplica(
-            VoterId seat, Path folder, List<VoterId> founders, int nodes, Fence fence, Calls calls, Runnable onChange)
+            VoterId replica,
+            Path folder,
+            List<VoterId> founders,
+            int nodes,
+            Fence fence,
+            Calls calls,
+            Runnable onChange)
             throws IOException {
-        this.seat = seat;
+        this.replica = replica;
         this.fence = fence;
         this.files = new VoterStorage(folder, GROUP);
         this.rpc = new CarriedRpc(
-                seat,
+                replica,
                 calls,
                 fence,
                 files,
                 this::report,
                 this::draws,
-                new UnknownCandidates(seat, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
+                new UnknownCandidates(replica, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         this.allowance = calls.lastingAllowance();
         this.server = RaftServer.newBuilder()
-                .setServerId(RaftPeerId.valueOf(seat.id()))
+                .setServerId(RaftPeerId.valueOf(replica.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forSeatIn(
+                .setProperties(RatisSettings.forReplicaIn(
                         folder, nodes, Runtime.getRuntime().maxMemory(), allowance))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
@@ -131,8 +137,8 @@ final class RatisReplica implements Replica {
     }
 
     @Override
-    public VoterId seat() {
-        return seat;
+    public VoterId replica() {
+        return replica;
     }
 
     @Override
@@ -184,30 +190,31 @@ final class RatisReplica implements Replica {
     }
 
     @Override
-    public VoterConfiguration seating() {
+    public VoterConfiguration configuration() {
         RaftConfiguration configuration = division.getRaftConf();
-        return new VoterConfiguration(seats(configuration.getCurrentPeers()), seats(configuration.getPreviousPeers()));
+        return new VoterConfiguration(
+                replicas(configuration.getCurrentPeers()), replicas(configuration.getPreviousPeers()));
     }
 
     @Override
-    public Optional<VoterConfiguration> committedSeating() {
+    public Optional<VoterConfiguration> committedConfiguration() {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
                         && configuration.getLogEntryIndex() <= applied().index()
-                ? Optional.of(new VoterConfiguration(seats(configuration.getCurrentPeers()), List.of()))
+                ? Optional.of(new VoterConfiguration(replicas(configuration.getCurrentPeers()), List.of()))
                 : Optional.empty();
     }
 
     /** Ratis would deadlock if a leader removed itself while a request was waiting. */
     @Override
-    public CompletableFuture<?> reseat(long term, List<VoterId> seats) {
+    public CompletableFuture<?> reconfigure(long term, List<VoterId> replicas) {
         return request(() -> {
                     if (leadingTerm() != term) {
                         throw new IOException("term " + term + " is over");
                     }
-                    wanted = seats;
+                    wanted = replicas;
                     return server.setConfigurationAsync(new SetConfigurationRequest(
-                            client, server.getId(), GROUP, callIds.incrementAndGet(), peers(seats)));
+                            client, server.getId(), GROUP, callIds.incrementAndGet(), peers(replicas)));
                 })
                 .whenComplete((_, _) -> wanted = List.of());
     }
@@ -267,8 +274,8 @@ final class RatisReplica implements Replica {
         Set<String> supplied = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
                 .map(follower -> follower.getId().getId().toStringUtf8())
                 .collect(Collectors.toSet());
-        return Stream.concat(seating().seats().stream(), wanted.stream())
-                .filter(other -> !other.equals(seat) && !supplied.contains(other.id()))
+        return Stream.concat(configuration().replicas().stream(), wanted.stream())
+                .filter(other -> !other.equals(replica) && !supplied.contains(other.id()))
                 .distinct()
                 .toList();
     }
@@ -287,7 +294,7 @@ final class RatisReplica implements Replica {
     @Override
     public VoterReport report() {
         LogPosition log = positionOf(lastEntry());
-        return new VoterReport(division.getInfo().getCurrentTerm(), log, seating(), fence.isCurrent(log));
+        return new VoterReport(division.getInfo().getCurrentTerm(), log, configuration(), fence.isCurrent(log));
     }
 
     @Override
@@ -315,14 +322,14 @@ final class RatisReplica implements Replica {
                 .send(theirs, whole ? report().log() : beforeConfiguration());
     }
 
-    /** The vote keeps any other seat from leading in that term, and so from logging another entry at that position. */
+    /** The vote keeps any other replica from leading in that term, and so from logging another entry at that position. */
     @Override
     public void pairWith(VoterId other, LogPosition end, long term) throws IOException {
-        if (!fence.admitsCandidate(term, end, false) || !files.vote().record(term, seat.id())) {
+        if (!fence.admitsCandidate(term, end, false) || !files.vote().record(term, replica.id())) {
             throw new IOException("term " + term + " is taken");
         }
         var pair = RaftConfigurationProto.newBuilder();
-        peers(List.of(seat, other)).forEach(peer -> pair.addPeers(peer.getRaftPeerProto()));
+        peers(List.of(replica, other)).forEach(peer -> pair.addPeers(peer.getRaftPeerProto()));
         AppendEntriesRequestProto entry = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(header(RaftPeerId.valueOf(other.id()), server.getId()))
                 .setPreviousLog(TermIndex.valueOf(end.term(), end.index()).toProto())
@@ -355,7 +362,7 @@ final class RatisReplica implements Replica {
     }
 
     /**
-     * Ratis also closes by itself, as when it is told that its seat has left the group, and then a second close returns
+     * Ratis also closes by itself, as when it is told that its replica has left the group, and then a second close returns
      * at once. Until the first is over, the folder is locked and may still be written.
      */
     private void awaitClosed() throws IOException {
@@ -398,7 +405,7 @@ final class RatisReplica implements Replica {
 
     private void requireSoundDisk() throws IOException {
         if (diskFailure().isPresent()) {
-            throw new IOException("a write to this seat's disk has failed, so it must be opened again");
+            throw new IOException("a write to this replica's disk has failed, so it must be opened again");
         }
     }
 
@@ -412,7 +419,7 @@ final class RatisReplica implements Replica {
         if (snapshot != null && positionOf(lastEntry()).index() < snapshot.getIndex()) {
             throw new IOException("its log ends before its snapshot, as when a backup is copied over a newer folder");
         }
-        if (snapshot != null && seating().all().isEmpty()) {
+        if (snapshot != null && configuration().all().isEmpty()) {
             throw new IOException("it has a snapshot, but no record of who the voters are");
         }
     }
@@ -460,16 +467,16 @@ final class RatisReplica implements Replica {
         return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
-    private static List<RaftPeer> peers(List<VoterId> seats) {
-        return seats.stream()
-                .map(seat -> RaftPeer.newBuilder()
-                        .setId(seat.id())
-                        .setAddress(seat.address().toString())
+    private static List<RaftPeer> peers(List<VoterId> replicas) {
+        return replicas.stream()
+                .map(replica -> RaftPeer.newBuilder()
+                        .setId(replica.id())
+                        .setAddress(replica.address().toString())
                         .build())
                 .toList();
     }
 
-    private static List<VoterId> seats(Collection<RaftPeer> peers) {
+    private static List<VoterId> replicas(Collection<RaftPeer> peers) {
         return peers.stream()
                 .map(peer -> new VoterId(peer.getId().toString(), Address.parse(peer.getAddress())))
                 .sorted(Comparator.comparing(VoterId::id))

@@ -20,7 +20,7 @@ public final class RatisSettings {
     private static final int LEAST_TIMEOUT_MS = 800;
     private static final int MOST_TIMEOUT_MS = 1300;
 
-    /** A leader's calls to other seats can queue behind a packet for every node, and those packets grow with the nodes. */
+    /** A leader's calls to other replicas can queue behind a packet for every node, and those packets grow with the nodes. */
     private static final int MOST_EXTRA_MS = 2000;
 
     /** A full collection of a heap of up to this size is over within the least timeout. */
@@ -31,7 +31,7 @@ public final class RatisSettings {
 
     private RatisSettings() {}
 
-    /** Returns how long a seat waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
+    /** Returns how long a replica waits, at least, for a silent leader of a cluster that was founded with so many nodes. */
     public static Duration leastElectionTimeout(int nodes) {
         return Duration.ofMillis(LEAST_TIMEOUT_MS + extraMs(nodes));
     }
@@ -40,7 +40,7 @@ public final class RatisSettings {
      * Ratis reads its settings once, so they suit the {@code nodes} that the cluster was founded with, and the present
      * {@code allowance} for the network's delay. The voters' heaps are taken to be alike.
      */
-    static RaftProperties forSeatIn(Path folder, int nodes, long heapBytes, Duration allowance) {
+    static RaftProperties forReplicaIn(Path folder, int nodes, long heapBytes, Duration allowance) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new CarriedRpc.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
@@ -54,7 +54,7 @@ public final class RatisSettings {
         return (int) Math.min((long) nodes * nodes / 500, MOST_EXTRA_MS);
     }
 
-    /** Ratis hears no notice of a collection. The voters' failure detectors do, and they still unseat a leader that is silent without one. */
+    /** Ratis hears no notice of a collection. The voters' failure detectors do, and they still depose a leader that is silent without one. */
     private static int pauseMs(long heapBytes) {
         return Math.clamp(PAUSE_MS_PER_GIB * ((heapBytes >> 30) - QUICK_HEAP_GIB), 0, MOST_PAUSE_MS);
     }

@@ -14,8 +14,8 @@ public final class ReconfigurationMarkerFile {
 
     private final Path file;
 
-    public ReconfigurationMarkerFile(Path folder, Address node, ClusterGeneration era) {
-        file = folder.resolve("growth-" + PartnerFile.suffix(node, era));
+    public ReconfigurationMarkerFile(Path folder, Address node, ClusterGeneration generation) {
+        file = folder.resolve("growth-" + PartnerFile.suffix(node, generation));
     }
 
     /** Is for a node that begins or joins another history. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * {@link SealedFile}. One that can't be brought up to date is deleted, since having none costs only time. A lease is:
  *
  * <pre>
- * | draw: 8 | renewedNs: 8 | for each seat: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
+ * | draw: 8 | renewedNs: 8 | for each replica: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
  * </pre>
  */
 public final class RestartMarkerFile {
@@ -48,8 +48,8 @@ public final class RestartMarkerFile {
     private final DistinctLog log = new DistinctLog();
 
     /** @param folder null for a node that keeps no memo */
-    public RestartMarkerFile(@Nullable Path folder, ClusterConfig config, Address node, ClusterGeneration era) {
-        byte[] key = (config.id() + " " + node + " " + era).getBytes(StandardCharsets.UTF_8);
+    public RestartMarkerFile(@Nullable Path folder, ClusterConfig config, Address node, ClusterGeneration generation) {
+        byte[] key = (config.id() + " " + node + " " + generation).getBytes(StandardCharsets.UTF_8);
         file = folder == null
                 ? null
                 : folder.resolve(UUID.nameUUIDFromBytes(key).toString());
@@ -122,11 +122,11 @@ public final class RestartMarkerFile {
             var out = new DataOutputStream(bytes);
             out.writeLong(lease.draw());
             out.writeLong(lease.renewedNs());
-            for (Map.Entry<String, Fence.Floor> seat : lease.floors().entrySet()) {
-                out.writeUTF(seat.getKey());
-                out.writeLong(seat.getValue().term());
-                out.writeLong(seat.getValue().log().term());
-                out.writeLong(seat.getValue().log().index());
+            for (Map.Entry<String, Fence.Floor> replica : lease.floors().entrySet()) {
+                out.writeUTF(replica.getKey());
+                out.writeLong(replica.getValue().term());
+                out.writeLong(replica.getValue().log().term());
+                out.writeLong(replica.getValue().log().index());
             }
             replace(leaseBeside(file), bytes.toByteArray(), "after a restart this node may wait for all voters");
         }

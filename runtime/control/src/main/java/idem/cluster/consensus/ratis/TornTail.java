@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * A disk writes whole sectors, in any order, so a torn entry has a sector that is still zeros. All that follows it was not
- * synced either, and goes too. Should the zeros have replaced a confirmed entry, the seat is merely stale, and every seat that
+ * synced either, and goes too. Should the zeros have replaced a confirmed entry, the replica is merely stale, and every replica that
  * reopens is suspected of that. Any other damage is left for Ratis to find.
  */
 public final class TornTail {

@@ -17,16 +17,16 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
- * Judges a candidate that this seat's own log does not name. Ratis refuses all of those, so a seat that has missed a change
+ * Judges a candidate that this replica's own log does not name. Ratis refuses all of those, so a replica that has missed a change
  * of voters, or has an empty log, would be of no use in an election.
  *
  * <p>Only a candidate that is established by its own log gets here. One that is still on its way into the group could be
- * elected by seats that have never heard of it, and then no survey would find it.
+ * elected by replicas that have never heard of it, and then no survey would find it.
  *
- * <p>It also judges for a seat that {@link VoterConfiguration#leavesAPair}, which asks less of the pair's logs than Ratis would.
+ * <p>It also judges for a replica that {@link VoterConfiguration#leavesAPair}, which asks less of the pair's logs than Ratis would.
  */
 final class UnknownCandidates {
-    /** A seat that has heard from a leader this recently tells candidates not to stand, as Ratis does. */
+    /** A replica that has heard from a leader this recently tells candidates not to stand, as Ratis does. */
     private static final Duration LOYALTY = RatisSettings.leastElectionTimeout(0);
 
     private final VoterId self;
@@ -55,18 +55,18 @@ final class UnknownCandidates {
     }
 
     boolean include(String candidate) {
-        VoterConfiguration seating = own.get().seating();
-        return !names(seating, candidate) || seating.leavesAPair(self);
+        VoterConfiguration configuration = own.get().configuration();
+        return !names(configuration, candidate) || configuration.leavesAPair(self);
     }
 
     RequestVoteReplyProto judge(RequestVoteRequestProto request, LogPosition log, RaftServer server)
             throws IOException {
-        RaftServer.Division seat =
+        RaftServer.Division replica =
                 server.getDivision(server.getGroupIds().iterator().next());
         boolean granted = suffices(log, request)
                 && (request.getPreVote()
-                        ? !seat.getInfo().isLeader() && nanoClock.getAsLong() - ledAtNs > LOYALTY.toNanos()
-                        : voteFor(request, log, server, seat));
+                        ? !replica.getInfo().isLeader() && nanoClock.getAsLong() - ledAtNs > LOYALTY.toNanos()
+                        : voteFor(request, log, server, replica));
         RaftRpcRequestProto header = request.getServerRequest();
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(RaftRpcReplyProto.newBuilder()
@@ -75,30 +75,31 @@ final class UnknownCandidates {
                         .setRaftGroupId(header.getRaftGroupId())
                         .setCallId(header.getCallId())
                         .setSuccess(granted))
-                .setTerm(seat.getInfo().getCurrentTerm())
+                .setTerm(replica.getInfo().getCurrentTerm())
                 .build();
     }
 
     private boolean suffices(LogPosition log, RequestVoteRequestProto request) {
         VoterReport held = own.get();
-        boolean ofThePair = held.seating().leavesAPair(self)
+        boolean ofThePair = held.configuration().leavesAPair(self)
                 && names(
-                        held.seating(),
+                        held.configuration(),
                         request.getServerRequest().getRequestorId().toStringUtf8());
         return !log.isBefore(ofThePair ? beforeChange.get() : held.log());
     }
 
-    private static boolean names(VoterConfiguration seating, String id) {
-        return seating.seats().stream().anyMatch(seat -> seat.id().equals(id));
+    private static boolean names(VoterConfiguration configuration, String id) {
+        return configuration.replicas().stream()
+                .anyMatch(replica -> replica.id().equals(id));
     }
 
     /** A heartbeat in the candidate's name moves Ratis on to its term, after which no earlier leader can add to the log. */
     private boolean voteFor(
-            RequestVoteRequestProto request, LogPosition log, RaftServer server, RaftServer.Division seat)
+            RequestVoteRequestProto request, LogPosition log, RaftServer server, RaftServer.Division replica)
             throws IOException {
         long term = request.getCandidateTerm();
         String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
-        if (term < seat.getInfo().getCurrentTerm() || !vote.record(term, candidate)) {
+        if (term < replica.getInfo().getCurrentTerm() || !vote.record(term, candidate)) {
             return false;
         }
         server.appendEntries(AppendEntriesRequestProto.newBuilder()
@@ -108,8 +109,10 @@ final class UnknownCandidates {
                 .setInitializing(true)
                 .build());
         // This monitor is Ratis's lock, under which the log changes.
-        synchronized (seat) {
-            return seat.getInfo().getCurrentTerm() == term && seat.getInfo().isFollower() && suffices(log, request);
+        synchronized (replica) {
+            return replica.getInfo().getCurrentTerm() == term
+                    && replica.getInfo().isFollower()
+                    && suffices(log, request);
         }
     }
 }

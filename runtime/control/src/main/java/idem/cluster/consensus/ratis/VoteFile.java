@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * The latest term in which a seat has followed or voted, and its vote. Ratis's own {@code raft-meta} has no checksum, and
- * is replaced by an empty file if a write finds the disk full, so it is made from this one whenever the seat opens.
+ * The latest term in which a replica has followed or voted, and its vote. Ratis's own {@code raft-meta} has no checksum, and
+ * is replaced by an empty file if a write finds the disk full, so it is made from this one whenever the replica opens.
  *
- * <p>A term that the seat has only heard of is not kept, since it has promised nothing in it. It is thread-safe.
+ * <p>A term that the replica has only heard of is not kept, since it has promised nothing in it. It is thread-safe.
  */
 final class VoteFile {
     static final String NOBODY = "";
@@ -24,7 +24,7 @@ final class VoteFile {
     private final Consumer<IOException> onFailure;
     private Vote current;
 
-    /** @param hasHistory whether the seat has logged anything, which it does only after it has recorded a term */
+    /** @param hasHistory whether the replica has logged anything, which it does only after it has recorded a term */
     VoteFile(Path file, boolean hasHistory, Consumer<IOException> onFailure) throws IOException {
         this.file = file;
         this.onFailure = onFailure;
@@ -34,7 +34,8 @@ final class VoteFile {
         }
         this.current = found.orElse(new Vote(0, NOBODY));
         if (found.isEmpty()) {
-            // A seat that elects itself begins its log even if it could not record that term, and must then open again.
+            // A replica that elects itself begins its log even if it could not record that term, and must then open
+            // again.
             MirroredFile.write(file, VOTES.encode(current));
         }
     }
@@ -43,7 +44,7 @@ final class VoteFile {
         return current;
     }
 
-    /** Says whether that is now the seat's term and vote. It never goes back on an earlier one. */
+    /** Says whether that is now the replica's term and vote. It never goes back on an earlier one. */
     synchronized boolean record(long term, String candidate) throws IOException {
         var next = new Vote(term, candidate);
         boolean free = term > current.term || (term == current.term && current.candidate.equals(NOBODY));

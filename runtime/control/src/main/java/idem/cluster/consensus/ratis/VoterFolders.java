@@ -33,18 +33,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A folder for each of a node's seats, with Ratis for their server.
+ * A folder for each of a node's replicas, with Ratis for their server.
  *
  * <pre>
- * SEAT/         see {@link VoterStorage}
- * SEAT/remade   is there if the seat was lost, and made again
- * aside-SEAT/   what was left of it then, until the seat is deleted
+ * REPLICA/         see {@link VoterStorage}
+ * REPLICA/remade   is there if the replica was lost, and made again
+ * aside-REPLICA/   what was left of it then, until the replica is deleted
  * </pre>
  */
 public final class VoterFolders implements VoterDisk {
     private static final String REMADE = "remade";
     private static final String ASIDE = "aside-";
-    /** No configuration names this seat, so a server that goes by it never stands for election. */
+    /** No configuration names this replica, so a server that goes by it never stands for election. */
     private static final String READER = "0-f";
 
     record Leaders(@Tag(1) Set<Long> draws) {}
@@ -64,7 +64,7 @@ public final class VoterFolders implements VoterDisk {
 
     /** Calls into Ratis block. On a one-core node, virtual threads would queue them behind the store's work. */
     private final ExecutorService threads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("seat").daemon().factory());
+            Thread.ofPlatform().name("replica").daemon().factory());
 
     public VoterFolders(
             Path root,
@@ -90,16 +90,16 @@ public final class VoterFolders implements VoterDisk {
         }
     }
 
-    /** Gives a founder its empty seat, if it is one of the first voters. */
+    /** Gives a founder its empty replica, if it is one of the first voters. */
     public static void format(Path root, ClusterConfig config, Address address) throws IOException {
-        for (VoterId seat : VoterId.founding(config)) {
-            if (seat.address().equals(address)) {
-                makeFolder(root.resolve(seat.id()));
+        for (VoterId replica : VoterId.founding(config)) {
+            if (replica.address().equals(address)) {
+                makeFolder(root.resolve(replica.id()));
             }
         }
     }
 
-    /** Frees the room that is held for the seats in a folder, which are never to open again. */
+    /** Frees the room that is held for the replicas in a folder, which are never to open again. */
     public static void giveUpReserve(Path root) {
         new DiskBallast(root).giveUp();
     }
@@ -137,7 +137,7 @@ public final class VoterFolders implements VoterDisk {
         return !Files.notExists(root.resolve(id).resolve(REMADE));
     }
 
-    /** The folder gets its name last, since without its flag it would pass for a seat that never held anything. */
+    /** The folder gets its name last, since without its flag it would pass for a replica that never held anything. */
     @Override
     public synchronized void remake(String id) throws IOException {
         requireOpen();
@@ -157,39 +157,39 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
-    public VoterReport read(VoterId seat, List<VoterId> first) throws IOException {
-        Path folder = root.resolve(seat.id());
+    public VoterReport read(VoterId replica, List<VoterId> first) throws IOException {
+        Path folder = root.resolve(replica.id());
         var founding = new VoterConfiguration(first, List.of());
-        if (Files.isDirectory(folder) && isBlank(seat.id())) {
+        if (Files.isDirectory(folder) && isBlank(replica.id())) {
             return new VoterReport(0, LogPosition.EMPTY, founding, false);
         }
         reserve.drawIfShort();
-        var reader = new VoterId(READER, seat.address());
+        var reader = new VoterId(READER, replica.address());
         try (var voter =
                 new RatisReplica(reader, folder, List.of(), founders, Fence.closed(() -> 0), calls, () -> {})) {
             VoterReport found = voter.report();
-            return found.seating().all().isEmpty()
+            return found.configuration().all().isEmpty()
                     ? new VoterReport(found.term(), found.log(), founding, false)
                     : found;
         }
     }
 
     @Override
-    public Replica create(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
-        // A seat in a data folder that has lost its other files would pass for one of the first format, and stop the
+    public Replica create(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+        // A replica in a data folder that has lost its other files would pass for one of the first format, and stop the
         // node's next start.
         if (Files.notExists(root) && Files.notExists(root.resolveSibling("lock"))) {
             throw new IOException(root + " has vanished");
         }
         reserve.drawIfShort();
-        makeFolder(root.resolve(seat.id()));
-        return start(seat, first, fence, onChange);
+        makeFolder(root.resolve(replica.id()));
+        return start(replica, first, fence, onChange);
     }
 
     @Override
-    public Replica open(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+    public Replica open(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
         reserve.drawIfShort();
-        return start(seat, first, fence, onChange);
+        return start(replica, first, fence, onChange);
     }
 
     @Override
@@ -305,8 +305,8 @@ public final class VoterFolders implements VoterDisk {
         return paths;
     }
 
-    private Replica start(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
-        return new RatisReplica(seat, root.resolve(seat.id()), first, founders, fence, calls, onChange);
+    private Replica start(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+        return new RatisReplica(replica, root.resolve(replica.id()), first, founders, fence, calls, onChange);
     }
 
     /** Once the node has closed, its folder may be another's. */

@@ -17,18 +17,18 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one seat, for one life of its server. It is thread-safe, and blocks on the disk.
+ * The files of one replica, for one life of its server. It is thread-safe, and blocks on the disk.
  *
  * <pre>
  * vote, vote.mirror        the term and the vote
  * voters, voters.mirror    the configuration, which the log may no longer hold
- * spoilt                   is there if the seat elected itself against its fence
+ * spoilt                   is there if the replica elected itself against its fence
  * GROUP/current/log_*      Ratis's log, with a checksum on each entry
  * GROUP/sm/snapshot.*      the ledger, sealed
  * </pre>
  *
  * Ratis also keeps {@code raft-meta}, {@code raft-meta.conf} and a digest of each snapshot. It can tear them, and would not
- * notice a flipped bit, so they are made anew from the files above whenever the seat opens.
+ * notice a flipped bit, so they are made anew from the files above whenever the replica opens.
  */
 final class VoterStorage {
     private final Path spoilt;
@@ -89,7 +89,7 @@ final class VoterStorage {
         }
     }
 
-    /** Keeps the seat from ever opening again, since it is about to log an entry that would hide how far behind it is. */
+    /** Keeps the replica from ever opening again, since it is about to log an entry that would hide how far behind it is. */
     void spoil() throws IOException {
         failed(new IOException("it elected itself before it had caught up"));
         Files.write(spoilt, new byte[0]);
@@ -160,7 +160,7 @@ final class VoterStorage {
         }
     }
 
-    /** Leaves a file alone if it is right, so that a seat can open on a disk that is full. */
+    /** Leaves a file alone if it is right, so that a replica can open on a disk that is full. */
     private static void replace(Path file, byte[] content) throws IOException {
         if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
             Files.write(file, content);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A seat holds the first leader's first entry, and the others have committed the second leader's in its place. */
+/** A replica holds the first leader's first entry, and the others have committed the second leader's in its place. */
 @Timeout(60)
 class FirstEntryTest {
     @TempDir
@@ -44,7 +44,7 @@ class FirstEntryTest {
         assertTheCommittedEntryIsTaken();
     }
 
-    /** The leader tries again, since the seat may just be standing for election. */
+    /** The leader tries again, since the replica may just be standing for election. */
     private void assertTheCommittedEntryIsTaken() {
         boolean confirmed = false;
         for (int attempt = 0; attempt < 10 && !confirmed; attempt++) {

@@ -9,11 +9,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class JoiningVoterTest {
     @Test
-    void aSeatThatHasNotYetLoggedItsOwnAdmissionVotesOnceInATerm(@TempDir Path folder) throws IOException {
-        try (var seat = new LoneFollower(folder, false, () -> {})) {
-            assertThat(seat.beginCatchingUp().join()).isTrue();
-            assertThat(seat.votesFor(2, 2)).isTrue();
-            assertThat(seat.votesFor(1, 2)).isFalse();
+    void aReplicaThatHasNotYetLoggedItsOwnAdmissionVotesOnceInATerm(@TempDir Path folder) throws IOException {
+        try (var replica = new LoneFollower(folder, false, () -> {})) {
+            assertThat(replica.beginCatchingUp().join()).isTrue();
+            assertThat(replica.votesFor(2, 2)).isTrue();
+            assertThat(replica.votesFor(1, 2)).isFalse();
         }
     }
 }

@@ -23,26 +23,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LedgerMachineTest {
     @Test
-    void aSeatClosesThoughAWriteFailsAsItAppliesItsLastEntries(@TempDir Path folder) throws Exception {
+    void aReplicaClosesThoughAWriteFailsAsItAppliesItsLastEntries(@TempDir Path folder) throws Exception {
         CompletableFuture<Void> applying = new CompletableFuture<>();
         CompletableFuture<Void> mayGoOn = new CompletableFuture<>();
-        LoneFollower seat = new LoneFollower(folder, true, () -> {
+        LoneFollower replica = new LoneFollower(folder, true, () -> {
             applying.complete(null);
             mayGoOn.join();
         });
         Files.createDirectory(folder.resolve("voters"));
-        assertThat(seat.send(aProposalAndThenNewVoters(seat)).join()).isTrue();
+        assertThat(replica.send(aProposalAndThenNewVoters(replica)).join()).isTrue();
         applying.get();
 
         Thread closing = Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
-            seat.close();
+            replica.close();
             return null;
         }));
         assertThat(closing.join(Duration.ofSeconds(1))).isFalse();
         mayGoOn.complete(null);
 
         assertThat(closing.join(Duration.ofSeconds(30))).isTrue();
-        assertThat(seat.voter.diskFailure()).isPresent();
+        assertThat(replica.voter.diskFailure()).isPresent();
     }
 
     /** It would otherwise apply the rest of the log to an empty ledger. */
@@ -64,14 +64,14 @@ class LedgerMachineTest {
         }
     }
 
-    private static AppendEntriesRequestProto.Builder aProposalAndThenNewVoters(LoneFollower seat) {
+    private static AppendEntriesRequestProto.Builder aProposalAndThenNewVoters(LoneFollower replica) {
         byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(1, new Entry.Suspect(List.of(0))));
-        AppendEntriesRequestProto.Builder request = seat.firstEntry(1).setLeaderCommit(1);
+        AppendEntriesRequestProto.Builder request = replica.firstEntry(1).setLeaderCommit(1);
         request.getEntriesBuilder(0)
                 .getStateMachineLogEntryBuilder()
                 .setClientId(ClientId.randomId().toByteString())
                 .setLogData(ByteString.copyFrom(proposal));
-        request.addEntriesBuilder().setTerm(1).setIndex(1).setConfigurationEntry(seat.theOtherTwo());
+        request.addEntriesBuilder().setTerm(1).setIndex(1).setConfigurationEntry(replica.theOtherTwo());
         return request;
     }
 }

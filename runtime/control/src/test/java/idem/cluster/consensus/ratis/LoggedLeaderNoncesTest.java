@@ -29,9 +29,9 @@ class LoggedLeaderNoncesTest {
     @TempDir
     Path folder;
 
-    /** The seat then reports the snapshot's position, and with its old leaders it would pass for one of another history. */
+    /** The replica then reports the snapshot's position, and with its old leaders it would pass for one of another history. */
     @Test
-    void aSeatNamesNoLeadersWhileItHasYetToLoadTheSnapshotThatReplacedItsLog() throws IOException {
+    void aReplicaNamesNoLeadersWhileItHasYetToLoadTheSnapshotThatReplacedItsLog() throws IOException {
         RaftGroupId group = RaftGroupId.randomId();
         var machine = new LedgerMachine(new VoterStorage(folder, group), () -> true, () -> {});
         var _ = machine.applyTransaction(firstEntry(machine));

@@ -30,35 +30,35 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.CodeInjectionForTesting;
 
-/** One real seat of three. The test speaks for the other two, which lead in turn. */
+/** One real replica of three. The test speaks for the other two, which lead in turn. */
 final class LoneFollower implements AutoCloseable {
     static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
 
     final RatisReplica voter;
 
-    private final List<VoterId> seats;
+    private final List<VoterId> replicas;
     private final Transport transport;
 
     LoneFollower(Path folder) throws IOException {
         this(folder, true, () -> {});
     }
 
-    /** @param isFounder if not, it is a new seat, which knows of no voters yet */
+    /** @param isFounder if not, it is a new replica, which knows of no voters yet */
     LoneFollower(Path folder, boolean isFounder, Runnable onChange) throws IOException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(3));
-        seats = VoterId.founding(config);
+        replicas = VoterId.founding(config);
         transport = Transport.client(config);
         voter = new RatisReplica(
-                seats.getFirst(),
+                replicas.getFirst(),
                 folder,
-                isFounder ? seats : List.of(),
+                isFounder ? replicas : List.of(),
                 3,
                 Fence.open(System::nanoTime),
                 new Calls(transport),
                 onChange);
     }
 
-    /** Keeps the seats that are made from now on from writing their logs. */
+    /** Keeps the replicas that are made from now on from writing their logs. */
     static void stallLogsUntil(CompletableFuture<?> diskWakes) {
         CodeInjectionForTesting.put(LOG_WRITER_STARTS, (_, _, _) -> {
             diskWakes.join();
@@ -86,11 +86,11 @@ final class LoneFollower implements AutoCloseable {
     }
 
     AppendEntriesRequestProto.Builder heartbeat(int term) {
-        VoterId leader = seats.get(2 - term % 2);
+        VoterId leader = replicas.get(2 - term % 2);
         return AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(RaftPeerId.valueOf(leader.id()).toByteString())
-                        .setReplyId(RaftPeerId.valueOf(voter.seat().id()).toByteString())
+                        .setReplyId(RaftPeerId.valueOf(voter.replica().id()).toByteString())
                         .setRaftGroupId(RaftGroupIdProto.newBuilder()
                                 .setId(RaftGroupId.valueOf(new UUID(0, 1)).toByteString())))
                 .setLeaderTerm(term)
@@ -99,13 +99,13 @@ final class LoneFollower implements AutoCloseable {
 
     CompletableFuture<Boolean> send(AppendEntriesRequestProto.Builder request) {
         var call = new Request.Raft(
-                voter.seat().id(), Request.Raft.Kind.APPEND, request.build().toByteArray());
+                voter.replica().id(), Request.Raft.Kind.APPEND, request.build().toByteArray());
         return Tasks.call(() -> AppendEntriesReplyProto.parseFrom(voter.deliver(call)), Thread::startVirtualThread)
                 .handle((reply, failure) ->
                         failure == null && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS);
     }
 
-    /** Sends a new seat the start of the log, in which only the other two are voters. */
+    /** Sends a new replica the start of the log, in which only the other two are voters. */
     CompletableFuture<Boolean> beginCatchingUp() {
         AppendEntriesRequestProto.Builder request = firstEntry(1).setInitializing(true);
         request.getEntriesBuilder(0).setConfigurationEntry(theOtherTwo());
@@ -114,7 +114,7 @@ final class LoneFollower implements AutoCloseable {
 
     RaftConfigurationProto.Builder theOtherTwo() {
         RaftConfigurationProto.Builder voters = RaftConfigurationProto.newBuilder();
-        for (VoterId other : seats.subList(1, 3)) {
+        for (VoterId other : replicas.subList(1, 3)) {
             voters.addPeersBuilder()
                     .setId(RaftPeerId.valueOf(other.id()).toByteString())
                     .setAddress(other.address().toString())
@@ -134,7 +134,7 @@ final class LoneFollower implements AutoCloseable {
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(1).setIndex(5))
                 .build();
-        byte[] reply = voter.deliver(new Request.Raft(voter.seat().id(), kind, request.toByteArray()));
+        byte[] reply = voter.deliver(new Request.Raft(voter.replica().id(), kind, request.toByteArray()));
         return RequestVoteReplyProto.parseFrom(reply);
     }
 

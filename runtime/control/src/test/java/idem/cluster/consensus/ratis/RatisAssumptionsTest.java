@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What {@link AppendSerializer} takes Ratis to do, though its API promises none of it. Each test calls Ratis directly. If one fails
- * after an upgrade, a seat may confirm what it then loses. Rethink that class, and not the test.
+ * after an upgrade, a replica may confirm what it then loses. Rethink that class, and not the test.
  */
 @Timeout(60)
 class RatisAssumptionsTest {
@@ -32,15 +32,15 @@ class RatisAssumptionsTest {
 
     private final CompletableFuture<Void> diskWakes = new CompletableFuture<>();
     private LoneFollower follower;
-    private RaftServer.Division seat;
+    private RaftServer.Division replica;
     private RaftServer server;
 
     @BeforeEach
-    void startASeatWhoseDiskSleeps() throws IOException, ReflectiveOperationException {
+    void startAReplicaWhoseDiskSleeps() throws IOException, ReflectiveOperationException {
         LoneFollower.stallLogsUntil(diskWakes);
         follower = new LoneFollower(folder);
-        seat = follower.division();
-        server = seat.getRaftServer();
+        replica = follower.division();
+        server = replica.getRaftServer();
         server.appendEntries(follower.heartbeat(1).build());
     }
 
@@ -78,16 +78,16 @@ class RatisAssumptionsTest {
     @Test
     void anAppendChangesTheLogInItsCallersThreadAndIsAnsweredOnlyOnceItIsWritten() throws IOException {
         CompletableFuture<AppendEntriesReplyProto> answer;
-        synchronized (seat) {
+        synchronized (replica) {
             answer = server.appendEntriesAsync(follower.firstEntry(1).build());
             assertThat(follower.voter.report().log()).isEqualTo(new LogPosition(1, 0));
         }
         assertThat(answer.copy()).failsWithin(A_WHILE);
-        assertThat(seat.getRaftLog().getFlushIndex()).isNegative();
+        assertThat(replica.getRaftLog().getFlushIndex()).isNegative();
 
         diskWakes.complete(null);
         assertThat(answer.join().getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
-        assertThat(seat.getRaftLog().getFlushIndex()).isZero();
+        assertThat(replica.getRaftLog().getFlushIndex()).isZero();
     }
 
     private RequestVoteRequestProto candidateOfTermTwo() {
@@ -99,12 +99,12 @@ class RatisAssumptionsTest {
 
     private void assertItWaitsForTheMonitor(Callable<?> callOfTermTwo) {
         CompletableFuture<?> call;
-        synchronized (seat) {
+        synchronized (replica) {
             call = Tasks.call(callOfTermTwo, task -> Thread.ofPlatform().start(task));
             assertThat(call.copy()).failsWithin(A_WHILE);
-            assertThat(seat.getInfo().getCurrentTerm()).isEqualTo(1);
+            assertThat(replica.getInfo().getCurrentTerm()).isEqualTo(1);
         }
         call.join();
-        assertThat(seat.getInfo().getCurrentTerm()).isEqualTo(2);
+        assertThat(replica.getInfo().getCurrentTerm()).isEqualTo(2);
     }
 }

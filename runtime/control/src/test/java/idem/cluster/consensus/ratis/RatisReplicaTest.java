@@ -29,7 +29,7 @@ class RatisReplicaTest {
     @Timeout(60)
     void aServerThatIsStoppingByItselfHasLetGoOfItsFolderOnceItIsClosed() throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
-        List<VoterId> seats = VoterId.founding(config);
+        List<VoterId> replicas = VoterId.founding(config);
         var broken = new AtomicBoolean();
         Runnable onChange = () -> {
             if (broken.getAndSet(false)) {
@@ -38,7 +38,13 @@ class RatisReplicaTest {
         };
         try (Transport transport = Transport.client(config)) {
             var voter = new RatisReplica(
-                    seats.getFirst(), folder, seats, 1, Fence.open(System::nanoTime), new Calls(transport), onChange);
+                    replicas.getFirst(),
+                    folder,
+                    replicas,
+                    1,
+                    Fence.open(System::nanoTime),
+                    new Calls(transport),
+                    onChange);
             while (voter.leadingTerm() < 0) {
                 Thread.sleep(10);
             }

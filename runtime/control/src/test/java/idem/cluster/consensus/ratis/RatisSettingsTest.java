@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class RatisSettingsTest {
     @Test
-    void noSeatOfALargeHeapGivesUpOnALeaderWithinAFullCollection() {
+    void noReplicaOfALargeHeapGivesUpOnALeaderWithinAFullCollection() {
         RaftProperties large = settingsFor(12L << 30);
 
         assertThat(RaftServerConfigKeys.Rpc.timeoutMin(large).toLong(TimeUnit.MILLISECONDS))
@@ -27,6 +27,6 @@ class RatisSettingsTest {
     }
 
     private static RaftProperties settingsFor(long heapBytes) {
-        return RatisSettings.forSeatIn(Path.of("seat"), 4, heapBytes, Duration.ZERO);
+        return RatisSettings.forReplicaIn(Path.of("replica"), 4, heapBytes, Duration.ZERO);
     }
 }

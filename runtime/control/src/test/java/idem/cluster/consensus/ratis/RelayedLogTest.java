@@ -36,7 +36,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A leader of Ratis falls in a change of seats, and leaves the longest log on a seat that can't be elected. */
+/** A leader of Ratis falls in a change of replicas, and leaves the longest log on a replica that can't be elected. */
 @Execution(ExecutionMode.CONCURRENT)
 class RelayedLogTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -52,7 +52,7 @@ class RelayedLogTest {
         members.forEach(Member::close);
     }
 
-    /** With enough entries, the leaving seat has trimmed those that the other lacks. */
+    /** With enough entries, the leaving replica has trimmed those that the other lacks. */
     @ParameterizedTest
     @ValueSource(ints = {1, 1300})
     void oneOfThreeIsLeavingAndTheOneThatStaysIsBehind(int missed) throws Exception {
@@ -64,8 +64,8 @@ class RelayedLogTest {
         IntStream.range(1, missed).mapToObj(_ -> leader.propose(bulky)).toList().forEach(CompletableFuture::join);
         leader.propose(new Entry.SkipRuns(7)).join();
 
-        leader.reseatWithout(leaving);
-        await(() -> leaving.voter().seating().isChanging());
+        leader.reconfigureWithout(leaving);
+        await(() -> leaving.voter().configuration().isChanging());
 
         assertThat(successorOf(leader).ledger().lastRun()).isEqualTo(7);
     }
@@ -78,8 +78,8 @@ class RelayedLogTest {
         leader.propose(new Entry.SkipRuns(7)).join();
         members.subList(2, 4).forEach(staying -> staying.holdAt(leader.end()));
 
-        leader.reseatWithout(leaving);
-        await(() -> leaving.voter().seating().isChanging());
+        leader.reconfigureWithout(leaving);
+        await(() -> leaving.voter().configuration().isChanging());
 
         assertThat(successorOf(leader).ledger().lastRun()).isEqualTo(7);
     }
@@ -94,12 +94,12 @@ class RelayedLogTest {
         long end = leader.end();
         told.holdAt(end + 1);
         members.get(2).holdAt(end);
-        VoterId seat = VoterId.create(leader.voter().leadingTerm(), incoming.address, new Random());
-        incoming.seats.take(seat).join();
-        List<VoterId> seats = new ArrayList<>(leader.voter().seating().seats());
-        seats.add(seat);
+        VoterId replica = VoterId.create(leader.voter().leadingTerm(), incoming.address, new Random());
+        incoming.replicas.take(replica).join();
+        List<VoterId> replicas = new ArrayList<>(leader.voter().configuration().replicas());
+        replicas.add(replica);
 
-        var _ = leader.voter().reseat(leader.voter().leadingTerm(), seats);
+        var _ = leader.voter().reconfigure(leader.voter().leadingTerm(), replicas);
         await(() -> told.end() == end + 1);
         var _ = leader.propose(new Entry.SkipRuns(0));
         await(() -> incoming.end() == end + 2);
@@ -116,7 +116,7 @@ class RelayedLogTest {
         }
         await(() -> leader().filter(leader -> members.stream()
                         .limit(voters)
-                        .allMatch(member -> member.seats
+                        .allMatch(member -> member.replicas
                                 .voters()
                                 .anyMatch(voter -> voter.report()
                                         .log()
@@ -135,7 +135,7 @@ class RelayedLogTest {
 
     private Optional<Member> leader() {
         return members.stream()
-                .filter(member -> member.seats.leading().isPresent())
+                .filter(member -> member.replicas.leading().isPresent())
                 .findAny();
     }
 
@@ -149,7 +149,7 @@ class RelayedLogTest {
 
     private final class Member {
         final Address address;
-        final LocalVoters seats;
+        final LocalVoters replicas;
         private final Transport transport;
         private volatile long heldAt = UNHELD;
 
@@ -167,9 +167,9 @@ class RelayedLogTest {
                     new PartnerFile(root, address, ClusterGeneration.FIRST),
                     new ReconfigurationMarkerFile(root, address, ClusterGeneration.FIRST),
                     new RestartMarkerFile(null, config, address, ClusterGeneration.FIRST));
-            seats = new LocalVoters(disk, config, address, calls, transport.loop(), () -> {});
+            replicas = new LocalVoters(disk, config, address, calls, transport.loop(), () -> {});
             calls.serve(this::answer);
-            seats.start();
+            replicas.start();
         }
 
         /** From now on it logs nothing beyond an index, and confirms nothing, but still answers its leader. */
@@ -178,7 +178,7 @@ class RelayedLogTest {
         }
 
         Replica voter() {
-            return seats.voters().findAny().orElseThrow();
+            return replicas.voters().findAny().orElseThrow();
         }
 
         long end() {
@@ -189,24 +189,24 @@ class RelayedLogTest {
             return voter().propose(voter().leadingTerm(), entry);
         }
 
-        void reseatWithout(Member other) {
-            List<VoterId> rest = new ArrayList<>(voter().seating().seats());
-            rest.remove(other.voter().seat());
-            var _ = voter().reseat(voter().leadingTerm(), rest);
+        void reconfigureWithout(Member other) {
+            List<VoterId> rest = new ArrayList<>(voter().configuration().replicas());
+            rest.remove(other.voter().replica());
+            var _ = voter().reconfigure(voter().leadingTerm(), rest);
         }
 
         void close() {
             transport.close();
-            seats.close();
+            replicas.close();
         }
 
         private CompletableFuture<Reply> answer(Request request) {
             return switch (request) {
-                case Request.Survey survey -> seats.survey(survey);
-                case Request.SurveyNode survey -> seats.survey(survey);
+                case Request.Survey survey -> replicas.survey(survey);
+                case Request.SurveyNode survey -> replicas.survey(survey);
                 case Request.Raft call when heldAt != UNHELD && call.kind() == Request.Raft.Kind.APPEND -> held(call);
                 case Request.Raft call
-                when heldAt == UNHELD || call.kind() != Request.Raft.Kind.SNAPSHOT -> seats.deliver(call);
+                when heldAt == UNHELD || call.kind() != Request.Raft.Kind.SNAPSHOT -> replicas.deliver(call);
                 default -> CompletableFuture.failedFuture(new IOException("not now"));
             };
         }
@@ -227,7 +227,7 @@ class RelayedLogTest {
                         .setNextIndex(sent.getPreviousLog().getIndex() + 1)
                         .build()
                         .toByteArray());
-                return seats.deliver(new Request.Raft(call.seat(), call.kind(), taken))
+                return replicas.deliver(new Request.Raft(call.replica(), call.kind(), taken))
                         .thenCompose(_ -> transport.loop().pause(Duration.ofMillis(50)))
                         .thenApply(_ -> unconfirmed);
             } catch (InvalidProtocolBufferException e) {

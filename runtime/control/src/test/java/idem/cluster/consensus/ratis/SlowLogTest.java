@@ -77,8 +77,8 @@ class SlowLogTest {
     void nothingIsConfirmedAfterAWriteHasFailed() {
         diskWakes.complete(null);
         assertThat(first.join()).isTrue();
-        CodeInjectionForTesting.put(APPEND_STARTS, (seat, _, _) -> {
-            if (seat.toString().equals(follower.voter.seat().id())) {
+        CodeInjectionForTesting.put(APPEND_STARTS, (replica, _, _) -> {
+            if (replica.toString().equals(follower.voter.replica().id())) {
                 throw new UncheckedIOException(new IOException("the disk has failed"));
             }
             return true;

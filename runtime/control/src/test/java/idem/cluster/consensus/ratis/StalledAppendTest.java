@@ -65,7 +65,7 @@ class StalledAppendTest {
     }
 
     @Test
-    void aSeatStandsForElectionWithTheLogThatItWillKeep() {
+    void aReplicaStandsForElectionWithTheLogThatItWillKeep() {
         Leader leader = follower.voter.followed().orElseThrow();
         CompletableFuture<VoterReport> standing = Tasks.call(
                 () -> {

@@ -8,48 +8,48 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A real seat is asked for its vote by seats that its own log does not name. */
+/** A real replica is asked for its vote by replicas that its own log does not name. */
 class UnknownCandidatesTest {
     @TempDir
     Path folder;
 
     @Test
     void ratisRefusesACandidateThatIsOnlyOnItsWayIn() throws IOException {
-        try (var seat = new LoneFollower(folder, false, () -> {})) {
-            assertThat(seat.votesFor(2, 2)).isFalse();
+        try (var replica = new LoneFollower(folder, false, () -> {})) {
+            assertThat(replica.votesFor(2, 2)).isFalse();
         }
     }
 
     @Test
     void anEstablishedOneGetsTheVoteOnceInATermAndEarlierLeadersAreThenRefused() throws IOException {
-        try (var seat = new LoneFollower(folder, false, () -> {})) {
-            assertThat(votesForEstablished(seat, 2, 2)).isTrue();
-            assertThat(votesForEstablished(seat, 1, 2)).isFalse();
-            assertThat(seat.append(1).join()).isFalse();
-            assertThat(seat.append(2).join()).isTrue();
+        try (var replica = new LoneFollower(folder, false, () -> {})) {
+            assertThat(votesForEstablished(replica, 2, 2)).isTrue();
+            assertThat(votesForEstablished(replica, 1, 2)).isFalse();
+            assertThat(replica.append(1).join()).isFalse();
+            assertThat(replica.append(2).join()).isTrue();
         }
     }
 
     @Test
     void notIfItsLogIsBehind() throws IOException {
-        try (var seat = new LoneFollower(folder, false, () -> {})) {
-            assertThat(seat.append(3).join()).isTrue();
-            assertThat(votesForEstablished(seat, 2, 4)).isFalse();
+        try (var replica = new LoneFollower(folder, false, () -> {})) {
+            assertThat(replica.append(3).join()).isTrue();
+            assertThat(votesForEstablished(replica, 2, 4)).isFalse();
         }
     }
 
     /** A candidate that has committed anything would not count the vote. */
     @Test
     void aVoteDoesNotOwnToAnEmptyLog() throws IOException {
-        try (var seat = new LoneFollower(folder)) {
-            var answer = seat.answer(2, 2, Request.Raft.Kind.VOTE_FOR_ESTABLISHED);
+        try (var replica = new LoneFollower(folder)) {
+            var answer = replica.answer(2, 2, Request.Raft.Kind.VOTE_FOR_ESTABLISHED);
             assertThat(answer.getServerReply().getSuccess()).isTrue();
             assertThat(answer.hasLastEntry()).isFalse();
         }
     }
 
-    private static boolean votesForEstablished(LoneFollower seat, int candidate, int term) throws IOException {
-        return seat.answer(candidate, term, Request.Raft.Kind.VOTE_FOR_ESTABLISHED)
+    private static boolean votesForEstablished(LoneFollower replica, int candidate, int term) throws IOException {
+        return replica.answer(candidate, term, Request.Raft.Kind.VOTE_FOR_ESTABLISHED)
                 .getServerReply()
                 .getSuccess();
     }

@@ -25,7 +25,7 @@ class VanishedFolderTest {
     Path root;
 
     @Test
-    void aNewSeatDoesNotMakeADataFolderAgain() throws IOException {
+    void aNewReplicaDoesNotMakeADataFolderAgain() throws IOException {
         Path data = root.resolve("data");
         try (Transport transport = Transport.client(CONFIG)) {
             var disk = new VoterFolders(
@@ -38,9 +38,9 @@ class VanishedFolderTest {
                     new RestartMarkerFile(root, CONFIG, HERE, ClusterGeneration.FIRST));
             Files.move(data, root.resolve("elsewhere"));
 
-            var seat = new VoterId("1-a", HERE);
+            var replica = new VoterId("1-a", HERE);
             assertThatIOException()
-                    .isThrownBy(() -> disk.create(seat, List.of(), Fence.closed(() -> 0), () -> {})
+                    .isThrownBy(() -> disk.create(replica, List.of(), Fence.closed(() -> 0), () -> {})
                             .close())
                     .withMessageContaining("has vanished");
             assertThat(data).doesNotExist();

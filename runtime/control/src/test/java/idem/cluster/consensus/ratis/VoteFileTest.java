@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real seats, so these also fail if a new Ratis reads {@code raft-meta} otherwise, or tells of a leader later. */
+/** Real replicas, so these also fail if a new Ratis reads {@code raft-meta} otherwise, or tells of a leader later. */
 @Timeout(60)
 class VoteFileTest {
     @TempDir
@@ -63,16 +63,16 @@ class VoteFileTest {
     }
 
     @Test
-    void aSeatThatElectsItselfRecordsItsTermBeforeItLogsAnything() throws IOException, InterruptedException {
+    void aReplicaThatElectsItselfRecordsItsTermBeforeItLogsAnything() throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
-        List<VoterId> seats = VoterId.founding(config);
+        List<VoterId> replicas = VoterId.founding(config);
         var diskWakes = new CompletableFuture<Void>();
         LoneFollower.stallLogsUntil(diskWakes);
         try (Transport transport = Transport.client(config);
                 var voter = new RatisReplica(
-                        seats.getFirst(),
+                        replicas.getFirst(),
                         folder,
-                        seats,
+                        replicas,
                         1,
                         Fence.open(System::nanoTime),
                         new Calls(transport),
@@ -82,7 +82,7 @@ class VoteFileTest {
                     Thread.sleep(1);
                 }
                 assertThat(new VoteFile(folder.resolve("vote"), true, _ -> {}).current())
-                        .isEqualTo(new VoteFile.Vote(1, seats.getFirst().id()));
+                        .isEqualTo(new VoteFile.Vote(1, replicas.getFirst().id()));
             } finally {
                 CodeInjectionForTesting.remove(LoneFollower.LOG_WRITER_STARTS);
                 diskWakes.complete(null);
@@ -90,9 +90,9 @@ class VoteFileTest {
         }
     }
 
-    /** Only a seat that has stopped is given room from its node's reserve. */
+    /** Only a replica that has stopped is given room from its node's reserve. */
     @Test
-    void aSeatStopsIfRatisCannotWriteItsOwnFile() throws IOException, InterruptedException {
+    void aReplicaStopsIfRatisCannotWriteItsOwnFile() throws IOException, InterruptedException {
         try (var follower = new LoneFollower(folder)) {
             Files.createDirectories(ratisFile("raft-meta.tmp").resolve("in the way"));
 
@@ -118,12 +118,12 @@ class VoteFileTest {
     @Test
     void soDoesOneThatStandsByItself() throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(1));
-        List<VoterId> seats = VoterId.founding(config);
+        List<VoterId> replicas = VoterId.founding(config);
         try (Transport transport = Transport.client(config);
                 var voter = new RatisReplica(
-                        seats.getFirst(),
+                        replicas.getFirst(),
                         folder,
-                        seats,
+                        replicas,
                         1,
                         Fence.open(System::nanoTime),
                         new Calls(transport),

@@ -28,8 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Ratis's sender to a seat dies of any unexpected exception. Here that is a reply of the wrong kind. */
-class NeglectedSeatTest {
+/** Ratis's sender to a replica dies of any unexpected exception. Here that is a reply of the wrong kind. */
+class NeglectedReplicaTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     @TempDir
@@ -47,14 +47,14 @@ class NeglectedSeatTest {
 
     @Test
     void anIdleLeaderDoesNotKeepAVoterThatItSendsNothing() throws IOException, InterruptedException {
-        VoterId seat = offerASeatWhoseSenderDies();
+        VoterId replica = offerAReplicaWhoseSenderDies();
 
-        assertThat(holdsSoon(() -> loggedAt(seat) >= 0)).isTrue();
+        assertThat(holdsSoon(() -> loggedAt(replica) >= 0)).isTrue();
     }
 
     @Test
     void aBusyLeaderCallsTheChangeOff() throws IOException, InterruptedException {
-        long term = VoterId.termOf(offerASeatWhoseSenderDies().id());
+        long term = VoterId.termOf(offerAReplicaWhoseSenderDies().id());
 
         assertThat(holdsSoon(() -> {
                     leader().ifPresent(voter -> voter.propose(term, new Entry.Suspect(List.of(0))));
@@ -63,7 +63,7 @@ class NeglectedSeatTest {
                 .isTrue();
     }
 
-    private VoterId offerASeatWhoseSenderDies() throws IOException, InterruptedException {
+    private VoterId offerAReplicaWhoseSenderDies() throws IOException, InterruptedException {
         List<Address> addresses = FreePorts.onLoopback(4);
         ClusterConfig config = ClusterConfig.onLoopback(addresses.subList(0, 3));
         for (Address address : addresses) {
@@ -71,13 +71,13 @@ class NeglectedSeatTest {
         }
         assertThat(holdsSoon(() -> leader().isPresent())).isTrue();
         Replica leader = leader().orElseThrow();
-        VoterId seat = VoterId.create(leader.leadingTerm(), addresses.getLast(), new Random());
-        nodes.getLast().take(seat).join();
-        List<VoterId> seats = new ArrayList<>(leader.seating().seats());
-        seats.add(seat);
-        var _ = leader.reseat(leader.leadingTerm(), seats);
+        VoterId replica = VoterId.create(leader.leadingTerm(), addresses.getLast(), new Random());
+        nodes.getLast().take(replica).join();
+        List<VoterId> replicas = new ArrayList<>(leader.configuration().replicas());
+        replicas.add(replica);
+        var _ = leader.reconfigure(leader.leadingTerm(), replicas);
         assertThat(holdsSoon(() -> !killsItsSender.get())).isTrue();
-        return seat;
+        return replica;
     }
 
     private void start(ClusterConfig config, Address address) throws IOException {
@@ -86,7 +86,7 @@ class NeglectedSeatTest {
         transports.add(transport);
         VoterFolders.format(folder, config, address);
         var calls = new Calls(transport);
-        var seats = new LocalVoters(
+        var replicas = new LocalVoters(
                 new VoterFolders(
                         folder,
                         folder.resolve("mark"),
@@ -100,25 +100,25 @@ class NeglectedSeatTest {
                 calls,
                 transport.loop(),
                 () -> {});
-        nodes.add(seats);
+        nodes.add(replicas);
         boolean spare = !config.founders().contains(address);
         calls.serve(request -> switch (request) {
-            case Request.Survey survey -> seats.survey(survey);
-            case Request.SurveyNode survey -> seats.survey(survey);
+            case Request.Survey survey -> replicas.survey(survey);
+            case Request.SurveyNode survey -> replicas.survey(survey);
             case Request.Raft call
             when !(spare && call.kind() == Request.Raft.Kind.APPEND && killsItsSender.getAndSet(false)) ->
-                seats.deliver(call);
+                replicas.deliver(call);
             default -> CompletableFuture.completedFuture(new Reply.Done());
         });
-        seats.start();
+        replicas.start();
     }
 
     private Optional<Replica> leader() {
         return nodes.stream().flatMap(node -> node.leading().stream()).findAny();
     }
 
-    private long loggedAt(VoterId seat) {
-        return nodes.getLast().survey(new Request.Survey(seat.id(), null)).join()
+    private long loggedAt(VoterId replica) {
+        return nodes.getLast().survey(new Request.Survey(replica.id(), null)).join()
                                 instanceof Reply.Surveyed(var report, var _)
                         && report != null
                 ? report.log().index()

@@ -19,15 +19,15 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A model of the folders of one process's seats. Their logs are never trimmed, and their disk never fills. */
-final class ModelSeats implements VoterDisk {
+/** A model of the folders of one process's replicas. Their logs are never trimmed, and their disk never fills. */
+final class ModelReplicas implements VoterDisk {
     private final World world;
     private final Server server;
     private final ModelDisk disk;
     private final Executor io;
     private final Transport transport;
 
-    ModelSeats(World world, Server server, ModelDisk disk, Executor io, Transport transport) {
+    ModelReplicas(World world, Server server, ModelDisk disk, Executor io, Transport transport) {
         this.server = server;
         this.world = world;
         this.disk = disk;
@@ -42,12 +42,12 @@ final class ModelSeats implements VoterDisk {
 
     @Override
     public List<String> found() {
-        return List.copyOf(disk.seats.keySet());
+        return List.copyOf(disk.replicas.keySet());
     }
 
     @Override
     public boolean isBlank(String id) {
-        return SeatState.BLANK.equals(disk.seats.get(id));
+        return ReplicaState.BLANK.equals(disk.replicas.get(id));
     }
 
     @Override
@@ -62,23 +62,23 @@ final class ModelSeats implements VoterDisk {
 
     @Override
     public void remake(String id) {
-        world.coverage.count("seats made again");
-        disk.seats.put(id, SeatState.BLANK);
+        world.coverage.count("replicas made again");
+        disk.replicas.put(id, ReplicaState.BLANK);
         disk.remade.add(id);
         disk.spoilt.remove(id);
     }
 
     @Override
-    public VoterReport read(VoterId seat, List<VoterId> first) throws IOException {
-        SeatState state = disk.seats.get(seat.id());
-        if (state == null || disk.spoilt.contains(seat.id())) {
+    public VoterReport read(VoterId replica, List<VoterId> first) throws IOException {
+        ReplicaState state = disk.replicas.get(replica.id());
+        if (state == null || disk.spoilt.contains(replica.id())) {
             throw new IOException("it is gone, or spoilt");
         }
         LogEntry last = state.last();
         return new VoterReport(
                 state.term(),
                 state.log(),
-                last == null ? new VoterConfiguration(first, List.of()) : last.seating,
+                last == null ? new VoterConfiguration(first, List.of()) : last.configuration,
                 false);
     }
 
@@ -148,16 +148,16 @@ final class ModelSeats implements VoterDisk {
     }
 
     @Override
-    public Replica create(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) {
-        disk.seats.put(seat.id(), SeatState.BLANK);
-        return open(seat, first, fence, onChange);
+    public Replica create(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) {
+        disk.replicas.put(replica.id(), ReplicaState.BLANK);
+        return open(replica, first, fence, onChange);
     }
 
     @Override
-    public Replica open(VoterId seat, List<VoterId> first, Fence fence, Runnable onChange) {
+    public Replica open(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) {
         world.coverage.count("servers started");
         return new ModelReplica(
-                world, disk, transport, seat, new VoterConfiguration(first, List.of()), fence, onChange);
+                world, disk, transport, replica, new VoterConfiguration(first, List.of()), fence, onChange);
     }
 
     @Override
@@ -165,7 +165,7 @@ final class ModelSeats implements VoterDisk {
 
     @Override
     public void delete(String id) {
-        disk.seats.remove(id);
+        disk.replicas.remove(id);
     }
 
     @Override

@@ -28,29 +28,29 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A closed seat of three finds no leader, and the other two, which never stopped, answer its survey. */
-class CopiedSeatTest {
+/** A closed replica of three finds no leader, and the other two, which never stopped, answer its survey. */
+class CopiedReplicaTest {
     @TempDir
     Path folder;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aSeatOpensOnlyAtItsOwnAddress(boolean atHome) throws IOException, InterruptedException {
+    void aReplicaOpensOnlyAtItsOwnAddress(boolean atHome) throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.onLoopback(FreePorts.onLoopback(3));
-        List<VoterId> seats = VoterId.founding(config);
+        List<VoterId> replicas = VoterId.founding(config);
         Path control = Files.createDirectory(folder.resolve("control"));
-        Address home = seats.getFirst().address();
+        Address home = replicas.getFirst().address();
         VoterFolders.format(control, config, home);
         Address address = atHome ? home : Address.loopback(1);
-        var report = new VoterReport(1, new LogPosition(1, 0), new VoterConfiguration(seats, List.of()), true);
+        var report = new VoterReport(1, new LogPosition(1, 0), new VoterConfiguration(replicas, List.of()), true);
         var surveys = new Semaphore(0);
         List<Transport> peers = new ArrayList<>();
         try (Transport own = Transport.client(config)) {
-            for (VoterId seat : seats.stream()
-                    .filter(seat -> !seat.address().equals(address))
+            for (VoterId replica : replicas.stream()
+                    .filter(replica -> !replica.address().equals(address))
                     .toList()) {
-                var held = new NodeReport.Held(seat.id(), report, false, false);
-                peers.add(Transport.listen(config, seat.address(), 1, false));
+                var held = new NodeReport.Held(replica.id(), report, false, false);
+                peers.add(Transport.listen(config, replica.address(), 1, false));
                 new Calls(peers.getLast()).serve(_ -> {
                     surveys.release();
                     return CompletableFuture.completedFuture(new Reply.NodeSurveyed(
@@ -68,7 +68,7 @@ class CopiedSeatTest {
                     new RestartMarkerFile(null, config, address, ClusterGeneration.FIRST));
             try (var node = new LocalVoters(disk, config, address, calls, own.loop(), () -> {})) {
                 node.start();
-                var _ = node.survey(new Request.Survey("0-0", seats.getLast()));
+                var _ = node.survey(new Request.Survey("0-0", replicas.getLast()));
                 surveys.acquire(5 * peers.size());
 
                 assertThat(node.serving(2).contains("0-0")).isEqualTo(atHome);

@@ -7,17 +7,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SeatsTest {
-    /** Random schedules found this: the founder's log named the new seat, whose own log named nobody. */
+class ReplicasTest {
+    /** Random schedules found this: the founder's log named the new replica, whose own log named nobody. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aGroupThatGrewToTwoOutlastsARestartBeforeItsNewSeatHasLoggedAnything(boolean ofBoth) {
+    void aGroupThatGrewToTwoOutlastsARestartBeforeItsNewReplicaHasLoggedAnything(boolean ofBoth) {
         var scene = new Scene(Periods.on(2, 2), 1, 1);
         World world = scene.world;
         world.doomedSenders = 1;
         Server newcomer = world.addServer();
         world.boot(newcomer);
-        scene.await("the new seat", 10, () -> !newcomer.disk.seats.isEmpty());
+        scene.await("the new replica", 10, () -> !newcomer.disk.replicas.isEmpty());
         scene.pass(0.5);
 
         (ofBoth ? world.servers : List.of(newcomer)).forEach(server -> world.kill(server, false));
@@ -29,7 +29,7 @@ class SeatsTest {
 
     /** Only one of the three disks then holds anything, but the empty one shows that no entry did without it. */
     @Test
-    void aGroupOfThreeOutlastsAWipedDiskBeforeItsNewSeatHasLoggedAnything() {
+    void aGroupOfThreeOutlastsAWipedDiskBeforeItsNewReplicaHasLoggedAnything() {
         var scene = new Scene(Periods.on(2, 2), 2, 1);
         World world = scene.world;
         Server wiped = scene.followers().getFirst();
@@ -37,7 +37,7 @@ class SeatsTest {
         Server newcomer = world.addServer();
         world.boot(newcomer);
         scene.await("the third voter", 10, () -> scene.voters().contains(newcomer));
-        assertThat(newcomer.disk.seats.values()).containsExactly(SeatState.BLANK);
+        assertThat(newcomer.disk.replicas.values()).containsExactly(ReplicaState.BLANK);
 
         world.servers.forEach(server -> world.kill(server, false));
         wiped.disk = world.newDisk();

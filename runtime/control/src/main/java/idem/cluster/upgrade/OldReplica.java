@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Converts a voter's files. Its vote, its latest sound snapshot and each entry after that keep their terms and indexes. So
  * Raft settles the differences between the voters' logs afterwards, as it would after any restart.
  */
-final class OldSeat {
+final class OldReplica {
     private static final String GROUP = "00000000-0000-0000-0000-000000000001";
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
@@ -36,7 +36,7 @@ final class OldSeat {
     private byte @Nullable [] ledger;
     private boolean damaged;
 
-    private OldSeat(Path folder) {
+    private OldReplica(Path folder) {
         this.folder = folder;
         this.log = folder.resolve(GROUP).resolve("current");
     }
@@ -51,9 +51,9 @@ final class OldSeat {
                 draft.put(folder.resolve(flag), new byte[0]);
             }
         }
-        OldSeat seat = new OldSeat(folder);
-        seat.read();
-        seat.write(OldDecoder.byAnyLayout(seat::converted), draft);
+        OldReplica replica = new OldReplica(folder);
+        replica.read();
+        replica.write(OldDecoder.byAnyLayout(replica::converted), draft);
     }
 
     private void read() throws IOException {
@@ -117,7 +117,7 @@ final class OldSeat {
         return new Converted(newLedger, newEntries);
     }
 
-    /** Ratis begins a segment with each term. A seat that was damaged is left so, and the group then replaces it. */
+    /** Ratis begins a segment with each term. A replica that was damaged is left so, and the group then replaces it. */
     private void write(Converted converted, Draft draft) throws IOException {
         if (snapshot != null && converted.snapshot() != null) {
             draft.putSealed(snapshot.file(), converted.snapshot());

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class FoundingSeatsTest {
+class FoundingReplicasTest {
     @ParameterizedTest
     @CsvSource({"a:1 a:2 a:3 b:1 c:1, a:1 b:1 c:1", "a:1 a:2 a:3, a:1 a:2 a:3"})
     void noHostHasTwoUnlessItIsTheOnlyOne(String founders, String voters) {
