@@ -90,3 +90,6 @@ Ten disks that we looked at in mid-run held 0.9 to 3.0 GiB. Seventeen waits for 
 
 In one status, 58 of 408 cores were busy. **So the next bottleneck is the network.** Hops took 0.18 s a period, against 0.11 in the first run, in which few epochs committed.
 Our guess is that checkpoints, which now come often and through wider windows, share the books' links with the claims. That has not been tested.
+
+## Final runs
+**Question.** [Part of a run](what-million-waits-for.md#fourth-series) kept a pace of 160 s. Do three whole ones stay under 180 s with the right bytes, and does notice spare a fourth any recovery?
