@@ -20,4 +20,16 @@ class SharedTasksTest {
         assertThat(run.out()).contains("\"recoveries\":0");
         assertThat(out.resolve("total.txt")).hasContent("8200");
     }
+
+    @Test
+    void norDoTheyFailTheRunIfTheyFollowSmallOnes(@TempDir Path folder) throws IOException {
+        Path jar = folder.resolve("growing.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/GrowingTasks", jar);
+        Path out = folder.resolve("out");
+
+        var run = Invocation.of("run", jar, "--out", out, "--nodes", 1, "--heap", "256m", "--cores", 8);
+
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        assertThat(out.resolve("total.txt")).hasContent("262000000");
+    }
 }

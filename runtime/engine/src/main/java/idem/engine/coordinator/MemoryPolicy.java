@@ -43,7 +43,7 @@ final class MemoryPolicy {
     }
 
     /**
-     * A run that fills a node fails only where it would have, had no shard ever moved and no node been away, or when deals
+     * A run that fills a node fails only where it would have, had no shard ever moved, no task been shared and no node been away, or when deals
      * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.
      *
      * @param awaitNodes is run if only the nodes that are away could make room
@@ -59,6 +59,14 @@ final class MemoryPolicy {
             return;
         }
         if (proposer.isDeciding() || pool.admitted().isEmpty()) {
+            return;
+        }
+        if (full.sharedTasks()) {
+            network.toHost(node, answer);
+            if (current) {
+                mover.abandonMoves();
+                mover.deal(now);
+            }
             return;
         }
         List<Member> all =

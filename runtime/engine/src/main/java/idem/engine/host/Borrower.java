@@ -38,15 +38,15 @@ final class Borrower {
     }
 
     void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample) {
-        var _ = new Job(loan, world, true).start(sample).thenAccept(back -> {
+        var _ = new Job(loan, world, null).start(sample).thenAccept(back -> {
             tasksRun.addAndGet(back.results().size());
             network.toHost(lender, back.toPacket());
         });
     }
 
-    /** Runs the tasks of one of this node's shards. The future fails if they meet an error. */
-    CompletableFuture<TaskLoan.Back> borrowLocally(TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample) {
-        return new Job(loan, world, false).start(sample);
+    /** Runs the tasks of one of this node's shards. The future fails if they meet an error, and lacks those that outgrow their {@code room}. */
+    CompletableFuture<TaskLoan.Back> borrowLocally(TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample, TaskSharing.Reservation room) {
+        return new Job(loan, world, room).start(sample);
     }
 
     /** Estimates how long what it has borrowed will take. */
@@ -78,12 +78,15 @@ final class Borrower {
         private final Borrowing tasks;
         private final TaskRunner runner;
         private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
+        private final TaskSharing.@Nullable Reservation room;
         private long sliceEndNs;
 
-        Job(TaskLoan.Out loan, ShardEnvironment world, boolean remote) {
+        /** Another node's loan has no {@code room}. */
+        Job(TaskLoan.Out loan, ShardEnvironment world, TaskSharing.@Nullable Reservation room) {
+            this.room = room;
             this.world = world;
             taskNs = loan.taskNs();
-            tasks = new Borrowing(loan, world.program(), remote);
+            tasks = new Borrowing(loan, world.program(), room == null);
             runner = world.newTaskRunner(tasks, this::isSliceOver);
             owedNs.addAndGet(taskNs * tasks.size());
             loans.incrementAndGet();
@@ -110,7 +113,11 @@ final class Borrower {
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
             running.incrementAndGet();
             try {
-                runner.runSlice();
+                if (room == null) {
+                    runner.runSlice();
+                } else if (!room.isEnoughAfter(runner::runSlice)) {
+                    tasks.leaveTheRest();
+                }
             } catch (Throwable thrown) {
                 // If the task is to blame, it fails the run when its own shard comes to it.
                 LOG.log(Level.DEBUG, "gives up borrowed tasks", thrown);

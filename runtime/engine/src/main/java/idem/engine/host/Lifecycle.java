@@ -19,6 +19,8 @@ final class Lifecycle {
     /** It outlasts {@link HostState#OUT_OF_MEMORY}, since a host is closed before it is succeeded. */
     private @Nullable String lackOfMemory;
 
+    private boolean sharedTasks;
+
     /** The epoch from which a host that has run out of memory may be replaced, or 0. */
     private volatile int spentIn;
 
@@ -44,11 +46,12 @@ final class Lifecycle {
     }
 
     /** Says whether this is news, so that the host must stop its shards and report. Only the first lack of memory is. */
-    boolean runOutOfMemory(String why) {
+    boolean runOutOfMemory(String why, boolean hasSharedTasks) {
         if (lackOfMemory != null || isClosed()) {
             return false;
         }
         lackOfMemory = why;
+        sharedTasks = hasSharedTasks;
         if (state == HostState.RUNNING) {
             state = HostState.OUT_OF_MEMORY;
         }
@@ -101,7 +104,7 @@ final class Lifecycle {
 
     /** Words this host's own lack of memory, which it must have had. */
     Report.OutOfMemory lackOfMemoryReport(int epoch, List<Integer> shards) {
-        return new Report.OutOfMemory(epoch, shards, Objects.requireNonNull(lackOfMemory));
+        return new Report.OutOfMemory(epoch, shards, Objects.requireNonNull(lackOfMemory), sharedTasks);
     }
 
     /** Returns the trouble that the coordinator must hear of with every report, if there is any. */

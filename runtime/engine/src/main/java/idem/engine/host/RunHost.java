@@ -265,7 +265,7 @@ public final class RunHost implements AutoCloseable {
         if (!adopter.hasRecentShards()) {
             // No placement is to blame. The node may have been restarted by this run.
             fail(why, true);
-        } else if (lifecycle.runOutOfMemory(why)) {
+        } else if (lifecycle.runOutOfMemory(why, sharing.hasShared())) {
             // The state changes first, since all that follows allocates, and may fail.
             dismissAll();
             report();
@@ -293,6 +293,7 @@ public final class RunHost implements AutoCloseable {
     public synchronized void succeed(RunHost spent) {
         Report.OutOfMemory report = spent.lackOfMemoryReport();
         lifecycle.succeed(spent.lifecycle, report);
+        sharing.succeed(spent.sharing);
     }
 
     @Override

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * of about one slice, which the shard treats as it does a loan to another node. It is thread-safe.
  *
  * <p>Tasks that run side by side need more memory than they would in turn. So the loans that are out are limited by what their
- * shards' tasks have lately allocated.
+ * shards' tasks have lately allocated, and one that outgrows the limit is given up. If the heap fills all the same, as when each begins
+ * with one huge array, the node's next host for the run shares nothing. See journal/bugs/shared-tasks-fill-the-heap.md.
  */
 final class TaskSharing {
     private static final int HEAP_PER_LOANED_BYTE = 4;
@@ -30,6 +31,8 @@ final class TaskSharing {
     private final int cores;
     private final AtomicLong freeBytes;
     private final AtomicLong tasksRun = new AtomicLong();
+    private volatile boolean hasShared;
+    private volatile boolean isOff;
 
     TaskSharing(
             Threads workers,
@@ -49,6 +52,40 @@ final class TaskSharing {
         return tasksRun.get();
     }
 
+    boolean hasShared() {
+        return hasShared;
+    }
+
+    /** Takes over from that of a host which has run out of memory. */
+    void succeed(TaskSharing spent) {
+        isOff = spent.isOff || spent.hasShared;
+    }
+
+    /** What one loan may allocate. The worker that has the loan calls it. */
+    final class Reservation {
+        private long reservedBytes;
+        private long allocatedBytes;
+
+        private Reservation(long bytes) {
+            reservedBytes = bytes;
+            freeBytes.addAndGet(-bytes);
+        }
+
+        /** Runs a slice of the loan, and grows to all that the loan has allocated. Says whether there was room for that. */
+        boolean isEnoughAfter(Runnable slice) {
+            allocatedBytes -= workers.allocatedByThisThread();
+            slice.run();
+            allocatedBytes += workers.allocatedByThisThread();
+            long moreBytes = Math.max(0, allocatedBytes - reservedBytes);
+            reservedBytes += moreBytes;
+            return moreBytes == 0 || freeBytes.addAndGet(-moreBytes) >= 0;
+        }
+
+        private void release() {
+            freeBytes.addAndGet(reservedBytes);
+        }
+    }
+
     /** One shard's part. The worker that has the shard calls it. */
     final class Sharer {
         private final ShardRunner runner;
@@ -66,7 +103,7 @@ final class TaskSharing {
 
         void beforeSlice(Shard shard) {
             TaskQueue tasks = shard.tasks();
-            isMeasuring = cores > 1 && tasks.size() > 0;
+            isMeasuring = cores > 1 && !isOff && tasks.size() > 0;
             if (isMeasuring) {
                 share(shard);
                 finishedTasks = tasks.finished();
@@ -94,9 +131,10 @@ final class TaskSharing {
                 return;
             }
             for (TaskLoan.Out loan : tasks.share(shard.index(), (int) Math.min(idle, freeBytes.get() / loanBytes))) {
-                freeBytes.addAndGet(-loanBytes);
-                var _ = borrower.borrowLocally(loan, shard.environment(), sample.get())
-                        .whenComplete((_, _) -> freeBytes.addAndGet(loanBytes))
+                hasShared = true;
+                var room = new Reservation(loanBytes);
+                var _ = borrower.borrowLocally(loan, shard.environment(), sample.get(), room)
+                        .whenComplete((_, _) -> room.release())
                         .thenAccept(back -> {
                             tasksRun.addAndGet(back.results().size());
                             runner.send(lender -> lender.takeBack(back));

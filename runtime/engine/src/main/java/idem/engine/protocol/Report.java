@@ -125,8 +125,9 @@ public sealed interface Report {
      *
      * @param epoch the latest that the host knew of
      * @param shards all that it has had since the last commit, which may still have taken up memory; empty ones only if all are
+     * @param sharedTasks whether it ran their tasks side by side, which the host after it won't
      */
-    record OutOfMemory(int epoch, List<Integer> shards, String why) implements Report {}
+    record OutOfMemory(int epoch, List<Integer> shards, String why, boolean sharedTasks) implements Report {}
 
     /** The run can't go on here. It is {@code forMemory} if it ran out of that where it had no shards. */
     record Failed(String why, boolean forMemory) implements Report {}

@@ -31,6 +31,11 @@ public final class Borrowing extends TaskSource {
         return tasks.isEmpty() ? null : new NextTask(tasks.element().number(), false);
     }
 
+    /** Leaves the unfinished tasks for their shard to compute. */
+    public void leaveTheRest() {
+        tasks.clear();
+    }
+
     public TaskLoan.Back results() {
         return new TaskLoan.Back(shard, results);
     }
@@ -56,7 +61,7 @@ public final class Borrowing extends TaskSource {
         void finish(int[] reply, @Nullable Trace trace) {
             tasks.remove();
             if (reply.length > mostResultWords - resultWords) {
-                tasks.clear();
+                leaveTheRest();
             } else {
                 resultWords += reply.length;
                 results.add(new TaskLoan.Result(name(), reply, trace));
