@@ -264,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [shards-settle-slowly-after-a-fault](shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
 - [shared-range-caches-its-size](shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
+- [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
