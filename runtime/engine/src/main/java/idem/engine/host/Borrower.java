@@ -45,7 +45,8 @@ final class Borrower {
     }
 
     /** Runs the tasks of one of this node's shards. The future fails if they meet an error, and lacks those that outgrow their {@code room}. */
-    CompletableFuture<TaskLoan.Back> borrowLocally(TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample, TaskSharing.Reservation room) {
+    CompletableFuture<TaskLoan.Back> borrowLocally(
+            TaskLoan.Out loan, ShardEnvironment world, @Nullable Sample sample, TaskSharing.Reservation room) {
         return new Job(loan, world, room).start(sample);
     }
 
