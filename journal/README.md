@@ -167,6 +167,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.
+- [review-of-upgrades-and-shared-tasks](review-of-upgrades-and-shared-tasks.md): what an independent review staged, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
 - [promises-at-1aa4a72](promises-at-1aa4a72.md): a verdict for each promise, from a record of real clients and failing nodes.
 - [promises-at-91697b2](promises-at-91697b2.md): the same check after the fixes.

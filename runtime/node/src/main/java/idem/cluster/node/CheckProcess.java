@@ -231,7 +231,7 @@ final class CheckProcess {
     }
 
     /** A check waits for nothing, so one that uses no CPU at all has been stopped, and would hold up every later one. */
-    private static void endIfIdle(Process process) {
+    static void endIfIdle(Process process) {
         Optional<Duration> used = Optional.empty();
         try {
             for (int idleLooks = 0; idleLooks < MOST_IDLE_LOOKS && !process.waitFor(LOOK); ) {

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.transport.DistinctLog;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobClient;
@@ -20,9 +21,10 @@ import java.util.concurrent.locks.ReentrantLock;
 final class RewireProcess implements AutoCloseable {
     private static final int MOST_TRIES = 3;
 
-    /** A process that has been stopped would otherwise hold up its run, and every later one, for good. */
+    /** A process that never ends would otherwise hold up its run, and every later one, for good. */
     private static final Duration MOST_TIME = Duration.ofHours(2);
 
+    private final DistinctLog log = new DistinctLog();
     private final Lock turn = new ReentrantLock(true);
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -30,6 +32,11 @@ final class RewireProcess implements AutoCloseable {
     CompletableFuture<Reply> start(Request.Rewire request, BlobClient blobs) {
         var reply = new CompletableFuture<Reply>();
         var _ = closed.thenRun(() -> reply.cancel(false));
+        var _ = reply.thenAccept(answer -> {
+            if (answer instanceof Reply.NotYet(String why)) {
+                log.report(why);
+            }
+        });
         Thread.ofPlatform().name("rewire").daemon().start(() -> {
             turn.lock();
             try {
@@ -71,11 +78,11 @@ final class RewireProcess implements AutoCloseable {
         }
     }
 
-    private static Reply serve(Process process, Request.Rewire request, BlobClient blobs) throws IOException {
+    static Reply serve(Process process, Request.Rewire request, BlobClient blobs) throws IOException {
         byte[] answer = Rewirer.REQUESTS.encode(request);
         while (true) {
             Rewirer.send(process.getOutputStream(), answer);
-            switch (Rewirer.CALLS.decode(Rewirer.receive(process.getInputStream()))) {
+            switch (nextCallOf(process)) {
                 case Rewirer.Call.Fetch(BlobRef blob) ->
                     answer = blobs.get(blob).join();
                 case Rewirer.Call.Store(byte[] content) ->
@@ -84,6 +91,15 @@ final class RewireProcess implements AutoCloseable {
                     return reply;
                 }
             }
+        }
+    }
+
+    private static Rewirer.Call nextCallOf(Process process) throws IOException {
+        Thread watch = Thread.startVirtualThread(() -> CheckProcess.endIfIdle(process));
+        try {
+            return Rewirer.CALLS.decode(Rewirer.receive(process.getInputStream()));
+        } finally {
+            watch.interrupt();
         }
     }
 }
