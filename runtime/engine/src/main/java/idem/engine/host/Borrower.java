@@ -78,8 +78,8 @@ final class Borrower {
         private final ShardEnvironment world;
         private final Borrowing tasks;
         private final TaskRunner runner;
-        private final ShardScheduler.Seat seat = scheduler.newSeat(() -> false);
         private final TaskSharing.@Nullable Reservation room;
+        private final ShardScheduler.Slot slot = scheduler.newSlot(() -> false);
         private long sliceEndNs;
 
         /** Another node's loan has no {@code room}. */
@@ -105,7 +105,7 @@ final class Borrower {
                 loans.decrementAndGet();
                 results.complete(tasks.results());
             } else if (!closed) {
-                seat.execute(this::runSlice, new Demand(false, null, next));
+                slot.execute(this::runSlice, new Demand(false, null, next));
             }
         }
 
@@ -134,7 +134,7 @@ final class Borrower {
         }
 
         private boolean isSliceOver() {
-            return closed || world.nanoClock().getAsLong() - sliceEndNs >= 0 || seat.areUrgentlyWanted();
+            return closed || world.nanoClock().getAsLong() - sliceEndNs >= 0 || slot.areUrgentlyWanted();
         }
     }
 }
