@@ -13,6 +13,8 @@ An independent review read much of what came between 0fc815ae and 3d692c3b, and 
 That last run had `--audit`, a gzip file, an empty one, and an appended result that was still open. One task in seven threw, some were long or 25,000 frames deep, and futures were sent on and awaited backwards.
 Eight validations hashed objects while the wiring did the same, and the results depended on the wiring's hashes. The client, the node and `verify` all wired it alike.
 
+Without its fix, the test of the stopped process blocked past its limit when called directly. But it passed once under the test runner, after about 15 s, and the review did not find what had ended that process.
+
 Nothing wrong was found by reading the check's process, the replacement of nodes before a verdict, and the new rules for placement and checkpoints. None of those was staged, nor were endless tasks.
 An agent that prints to standard output would spoil the rewiring process's messages, by its code.
 

@@ -1,9 +1,9 @@
 package idem.cluster.node;
 
-import idem.cluster.transport.DistinctLog;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobClient;
+import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;

@@ -84,7 +84,8 @@ final class Rewirer {
 
     private Reply answer(Request.Rewire request) {
         if (!request.build().equals(Build.id())) {
-            return new Reply.NotYet("this node's JDK or Idem has been replaced while it ran, so it can wire no run anew; restart it");
+            return new Reply.NotYet(
+                    "this node's JDK or Idem has been replaced while it ran, so it can wire no run anew; restart it");
         }
         try {
             return wire(request);
