@@ -88,3 +88,12 @@ and 17 at worst. With a quarter of the links broken, one such node stayed out, s
 ## One verdict for a cut
 A verdict waited at most 250 ms for other accused nodes. But the six victims of one simulated cut were first accused over 275 ms, and the last got a verdict of its own, and so a second recovery.
 A judge probes after 200 or 300 ms of quiet, and ticks every 100, so the wait is now up to 400 ms. It still ends as soon as no other accused node is pending.
+
+## Two limits without slack
+`StandardFaultsTest` allows the median node 10 packets a second for health. Changes that had nothing to do with health took it to 10.6, and seeds 1 to 4 gave 10.7, 9.4, 8.6 and 10.0.
+Letting probes linger for 34 ms, to share a write, gave 9.1, 8.5, 7.6 and 9.8 (`ddd162fd`).
+
+That changed `HealthTest`'s draws, and showed an older flaw. Its verdict on a tenth took 1.55 s against a limit of 1.5, where 39 other seeds took 0.95 to 1.15. Four of a roll call's eight were victims. The other four had answered at once,
+but such a tie counts the time that it takes to accuse the victims as the usual delay, and the accused get eight times that. By arithmetic, one roll call in 200 is so misled by a cut of a tenth.
+
+Giving a tie to those who answered passed the tests of whole nodes that we ran, overloads included. But `BaselineProbesTest` holds the present rule, as a guard against overload. So neither change is kept, and both weaknesses remain.

@@ -43,14 +43,14 @@ final class MemoryPolicy {
     }
 
     /**
-     * A run that fills a node fails only where it would have, had no shard ever moved and no node been away, or when deals
+     * A run that fills a node fails only where it would have, had no shard ever moved, no task been shared and no node been away, or when deals
      * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.
      *
      * @param awaitNodes is run if only the nodes that are away could make room
      */
     void hear(EpochContext now, int node, Report.OutOfMemory full, Runnable awaitNodes) {
-        ExecutionState course = now.course();
-        boolean current = course.shards().stream()
+        ExecutionState execution = now.execution();
+        boolean current = execution.shards().stream()
                 .map(ShardRecord::owner)
                 .anyMatch(owner -> owner.node() == node && owner.incarnation() <= full.epoch());
         byte[] answer = new Direction.DealtAgain(full.epoch()).toPacket();
@@ -61,6 +61,14 @@ final class MemoryPolicy {
         if (proposer.isDeciding() || pool.admitted().isEmpty()) {
             return;
         }
+        if (full.sharedTasks()) {
+            network.toHost(node, answer);
+            if (current) {
+                mover.abandonMoves();
+                mover.deal(now);
+            }
+            return;
+        }
         List<Member> all =
                 Stream.concat(pool.live().stream(), pool.suspected().stream()).toList();
         boolean partedAmongAll = now.rebalancer().wouldPart(full.shards(), all);
@@ -68,7 +76,7 @@ final class MemoryPolicy {
         Set<Integer> disks = NodePool.disksOf(all.stream()
                 .filter(member -> member.node() == node || member.former() == node)
                 .toList());
-        if (partedNow && overflows.allowsDeal(course, disks, NodePool.disksOf(pool.away()))) {
+        if (partedNow && overflows.allowsDeal(execution, disks, NodePool.disksOf(pool.away()))) {
             network.toHost(node, answer);
             mover.abandonMoves();
             mover.deal(now);
