@@ -72,3 +72,8 @@ Builds alternated on three cores of a busy machine, so small differences are noi
 ## Under load
 Five node processes in a grid, each with its own certificate, served two submitters for about two minutes. Three times, the leader was killed, a reader was revoked at once, and every node's certificate was replaced and the old one
 revoked. At last the live leader was revoked, which took 3.5 s. All 26 runs gave the reference's bytes, each attempt to delete the other's run was refused, and all 58 changes that had been confirmed were in the log.
+
+## Syncs of the log
+
+At first each record was synced by itself, under the log's lock. `SweepTest`'s 1,100 cancels from 64 threads then took over four minutes, and other clusters in that JVM lost their leaders meanwhile.
+We suppose that the syncs held up the threads that all of them share, but did not show it. Records that arrive during a sync now share the next one, and the test passes unchanged.

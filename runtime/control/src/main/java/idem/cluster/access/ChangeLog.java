@@ -19,6 +19,7 @@ public final class ChangeLog implements AutoCloseable {
     private static final RecordCodec<Change> CODEC = RecordCodec.of(Change.class);
 
     private final RecordLog file;
+    private final Object writing = new Object();
     private final DistinctLog log = new DistinctLog();
     private final List<Change> unwritten = new ArrayList<>();
     private @Nullable ChangeIds held;
@@ -39,23 +40,23 @@ public final class ChangeLog implements AutoCloseable {
      * Adds the records that are new, and syncs them. What the disk refuses waits in memory for the next call, since a full disk
      * must not stop anyone from cancelling or deleting a run.
      */
-    public synchronized void keep(List<Change> records) {
-        List<Change> news = records.stream()
-                .filter(one -> !ids().contains(one.draw(), one.number()))
-                .toList();
-        held = ids().plus(news);
-        unwritten.addAll(news);
-        if (closed || unwritten.isEmpty()) {
-            return;
-        }
-        try {
-            for (Change one : unwritten) {
-                file.append(CODEC.encode(one));
+    public void keep(List<Change> records) {
+        add(records);
+        synchronized (writing) {
+            // Whoever comes first writes for all who have come since the last sync.
+            List<Change> batch = unwritten();
+            if (closed || batch.isEmpty()) {
+                return;
             }
-            file.sync();
-            unwritten.clear();
-        } catch (IOException e) {
-            log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
+            try {
+                for (Change one : batch) {
+                    file.append(CODEC.encode(one));
+                }
+                file.sync();
+                forgetWritten(batch.size());
+            } catch (IOException e) {
+                log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
+            }
         }
     }
 
@@ -74,13 +75,32 @@ public final class ChangeLog implements AutoCloseable {
 
     /** Lets a write that has begun end, so that the folder may be opened again or deleted. */
     @Override
-    public synchronized void close() {
-        closed = true;
+    public void close() {
+        synchronized (writing) {
+            closed = true;
+        }
+    }
+
+    private synchronized void add(List<Change> records) {
+        List<Change> news = records.stream()
+                .filter(one -> !ids().contains(one.draw(), one.number()))
+                .toList();
+        held = ids().plus(news);
+        unwritten.addAll(news);
+    }
+
+    private synchronized List<Change> unwritten() {
+        return List.copyOf(unwritten);
+    }
+
+    private synchronized void forgetWritten(int count) {
+        unwritten.subList(0, count).clear();
     }
 
     private List<Change> read() {
         try {
             return Stream.concat(file.readAll().records().stream().map(CODEC::decode), unwritten.stream())
+                    .distinct()
                     .toList();
         } catch (IOException e) {
             log.report("the log of changes can't be read: " + e);
