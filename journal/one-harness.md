@@ -41,6 +41,10 @@ Files are in `testing/promises`, and audits are named as in `all`.
 | `bench/run --faults random` and `--rounds` | `FaultsTest`; by hand, `storm` and `back_to_back` |
 
 ## What is weaker, or gone
+An independent review compared this table with the old code, and found a counterpart for every check and fault. It found three more things weaker. Two are mended: an old disk was always
+only seconds old, and `lost_group` fetched only the runs that a client had been told of. The third is the first of these.
+
+- The random requests now go to a small cluster on loopback, without TLS or faults, and not to one under audit.
 - **Fewer and later looks.** The Java clients listed a run three times a second, and saw a move within 20 ms. Each command here is a JVM, so a fault comes a second or more after a move, and a brief stale answer is likelier to be missed.
   `FaultsTest` and the simulator still look closely.
 - A run's report and trace are compared only if its submitter followed it, as about half do. The receipt of every finished run is, through its manifest.

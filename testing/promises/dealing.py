@@ -1,5 +1,5 @@
 """Scenarios that deal every fault of a deck, one at a time, and require the cluster to mend in between. `Scenarios` mixes them in."""
-import pathlib, time
+import functools, pathlib, time
 from collections.abc import Callable, Iterator
 from typing import Any
 from outages import HEALS_WITHIN_SECONDS, Outages
@@ -23,14 +23,18 @@ def saved_hashes(events: list[Event]) -> set[str]:
 class DiskFaults(Outages):
     """Only one disk loses results at a time, and repair must make that good before the next does."""
 
+    def __init__(self, site: Any) -> None:
+        super().__init__(site)
+        self.first_copy = functools.cache(self.lab.copy_disk)
+
     def deck(self) -> list[Callable[[], None]]:
         return [self.empty_disk, self.old_disk, self.torn_disk, self.corrupt_disk, self.drain, self.lost_checkpoints]
 
     def damage(self, harm: Callable[[int, str], None]) -> None:
-        """Harms a disk while its node is down, and then another while all are. `harm` is given the node and an old copy of its disk."""
+        """Harms a disk while its node is down, and then another while all are. `harm` is given the node and the first copy of its disk."""
         for all_stop in False, True:
             node, = self.draw(1)
-            copy = self.lab.copy_disk(node)
+            copy = self.first_copy(node)
             self.linger(1, 3)
             self.site.healed()
             self.lab.kill(*(stopped := self.others([]) if all_stop else [node]))
@@ -171,7 +175,9 @@ class Dealing:
     def lost_group(self: Any, minutes: float) -> None:
         """Three of five voters die under load, one with its disk. The rest are recovered, and all are once those are back."""
         def require(wanted: set[tuple[str, str, str]], promise: str, where: str, *options: str) -> None:
-            found = {(run, name, sha) for run in {run for run, _, _ in wanted}
+            # A recovery also brings results that no client was told of, and those too must be the reference's.
+            listed = [] if options else self.lab.ask("status", must=promise, why=f"{where} was done")["json"].get("runs", [])
+            found = {(run, name, sha) for run in {run for run, _, _ in wanted} | {run["identity"] for run in listed}
                      for name, sha in self.lab.ask("results", run, *options, out=True, staged=bool(options))["files"].items()}
             self.lab.note("salvaged", promise=promise, where=where, missing=sorted(wanted - found))
 
