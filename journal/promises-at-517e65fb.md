@@ -20,3 +20,7 @@ The final commit was audited for only a quarter of an hour, so most kinds ran on
 ## One breach that did not recur
 At `782ab629`, `one_stays_down` broke U4: four restarted voters waited for the fifth. Four audits and another cluster then shared three cores, and the nodes still refused connections 13 s after their start.
 So they had probably outstayed their leases of 15 s, which is the known issue `a-majority-waits-for-one-dead-voter`. It ran once more, at `5c7534de` with more cores, and held.
+
+## One audit that was void
+At `517e65fb`, `lost_group` was started twice in one folder by mistake. The second start rebuilt the programs' jar and truncated the record, and the first then reported D13: manifests unlike the reference's.
+A manifest has the jar's hash, which would explain that, though the reference's lines of the record are gone. No result differed. In a folder of its own, the audit held.
