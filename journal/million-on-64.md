@@ -93,3 +93,17 @@ Our guess is that checkpoints, which now come often and through wider windows, s
 
 ## Final runs
 **Question.** [Part of a run](what-million-waits-for.md#fourth-series) kept a pace of 160 s. Do three whole ones stay under 180 s with the right bytes, and does notice spare a fourth any recovery?
+
+**One of three did.** At `f2a72d08` the last results came after 163.5 and 183.6 s, with the right bytes. The third run had 361 results when we stopped it at 186 s, and those could not be checked by the hash of all.
+Its nodes had 30 s to start and warm up, where the others' had over 50, which may have cost it something. With notice in place of faults a run took 133.3 s, with the right bytes and no recovery.
+
+| seconds of the path | seed 1 | seed 2 | seed 1, unfinished |
+| --- | --- | --- | --- |
+| on the network, or queued for it | 43.8 | 60.5 | 49.1 |
+| objects running | 33.5 | 29.3 | 32.2 |
+| replays | 21.7 | 24.7 | 31.4 |
+| waiting for a core | 19.3 | 21.2 | 27.5 |
+| failovers | 6.7 | 10.0 | 9.5 |
+| all | 152.0 | 172.3 | 176.0 |
+
+The next things to time are [the two changes to replays that were left out](what-faults-cost-at-scale.md). The start also waits about 5 s for the input's copies, now that the wiring is quicker.

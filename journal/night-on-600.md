@@ -49,3 +49,16 @@ No run was without [the relief of bottlenecks](the-slowest-machine.md#relieving-
 
 ## Third series
 **Question.** The start is quicker, repairs reach the leader in batches, and spot checks keep off the hubs' machines. What does `night` now take at its full size, which no smaller cluster can show?
+
+**It took 46.8, 42.8 and 33.6 s** on 499 machines at `5ea0324b`, so the target is missed. 600 were again not to be had. `b6d3a6d5` took 92.5 s on the same ones. [The manual](../docs/performance.md#night-on-499-machines) has the other figures.
+
+| seconds of the path | first | fresh seed | third |
+| --- | --- | --- | --- |
+| on the network, and on the way to a corner | 15.0 | 15.1 | 15.4 |
+| waiting for a core | 11.3 | 8.3 | 6.0 |
+| objects running | 4.8 | 4.8 | 3.6 |
+| failovers | 4.7 | 3.0 | 1.3 |
+| all | 43.9 | 39.3 | 31.0 |
+
+`flood` took 36.7 s with no faults and next to no arithmetic, so the next bottleneck is still each period's round of hops, and then the cores that it waits for. The cut costs the runs that last long enough to meet it another 4 to 8 s.
+The longer run that meets all six faults, and the two rows for a ninth on 64 machines, were not run.

@@ -39,18 +39,21 @@ A process used to start on any voter, which below 100 nodes may have a hub on it
 
 ## What was caught
 `bench/checking/trials`, on three cores of a busy AMD EPYC with AVX-512. Seconds count from the run's acceptance. The five miscompilations run in a build without their workarounds, in objects and
-in tasks by turns. **This is the series as far as it had got:** no fault had had its 20 trials.
+in tasks by turns. 
 
 | fault | trials | failed in time | by a spot check | least, median and most seconds |
 | --- | --- | --- | --- | --- |
-| `every-operation` | 16 | 16 | 6 | 7, 11, 15 |
-| `rotate` | 16 | 16 | 16 | 10, 11, 13 |
-| `product` | 16 | 16 | 16 | 10, 11, 12 |
-| `range` | 15 | 15 | 15 | 10, 11, 13 |
-| `wrap` | 15 | 15 | 15 | 10, 11, 12 |
-| `merge` | 15 | 15 | 15 | 11, 11, 13 |
-| `outside-kernels` | 3 | 3 | 0 | 10, 12, 22 |
-| `few-samples` | 3 | 3 | 0 | 5, 9, 14 |
+| `every-operation` | 20 | 20 | 6 | 7, 10, 15 |
+| the same, with no moves | 20 | 20 | 20 | 13, 15, 18 |
+| `rotate` | 20 | 20 | 20 | 10, 11, 13 |
+| `product` | 20 | 20 | 20 | 10, 11, 12 |
+| `range` | 20 | 20 | 20 | 10, 11, 13 |
+| `wrap` | 20 | 20 | 20 | 10, 11, 12 |
+| `merge` | 20 | 20 | 20 | 11, 12, 13 |
+| `outside-kernels` | 20 | **17** | 0 | 7, 16, 29 |
+| `few-samples` | 20 | **18** | 0 | 4, 11, 27 |
+
+So the last two miss the 19 of 20. Three twelfths of an audit of `evening` took 2,441 core-seconds, which puts the earlier sample's 152 at 1.6% of the whole. The other parts were not run.
 
 With the first option above, `outside-kernels` was missed in one trial of two.
 
