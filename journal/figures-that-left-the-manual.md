@@ -29,3 +29,24 @@ The calm run waited for the host's cores, so ratios to it are too low.
 | Half of the workers get notice, and are replaced | 41.0 |
 | One node is ten times slower | 43.0, and 52.1 while the host was very busy |
 | The workers come 10 s after the servers have begun | 48.8 |
+
+## Rented machines, with all the samples
+
+Each is one run of `bench/rented evening --heap 2g --warm-up 5`, on a build before that of the manual's figures.
+
+| Schedule | Seconds |
+| --- | --- |
+| Calm | 79.5 |
+| A worker is replaced every 2 s | 111.9 |
+| Any node is replaced every 5 s | 96.6 |
+| A zone is lost after 40 s | 75.1 |
+| Half of the workers get notice, and are replaced | 72.3 |
+| One node is ten times slower | 77.5 |
+
+The calm run waited for the host's cores, so ratios to it are too low. The run that lost a zone had until then kept a pace that would have ended it in about 65 s.
+Results paused for at most 12 s. Replacements mostly cost CPU time, since each new JVM must start and compile.
+
+## The queue on three nodes
+
+100 runs of `catloss` at the size `small`, submitted 20 at a time, all end in 0.83 times what they take one after another: 51.8, 49.6 and 51.7 s against 69.0, 62.4 and 60.3.
+That is on three warm nodes with `--cores 1 --heap 1g`, on an idle AMD EPYC with 32 cores, and with all the commands in one JVM. Both times include the client's work.
