@@ -76,4 +76,6 @@ revoked. At last the live leader was revoked, which took 3.5 s. All 26 runs gave
 ## Syncs of the log
 
 At first each record was synced by itself, under the log's lock. `SweepTest`'s 1,100 cancels from 64 threads then took over four minutes, and other clusters in that JVM lost their leaders meanwhile.
-We suppose that the syncs held up the threads that all of them share, but did not show it. Records that arrive during a sync now share the next one, and the test passes unchanged.
+We suppose that the syncs held up the threads that all of them share, but did not show it. Records that arrive during a sync now share the next one, and the test then passed by itself.
+
+That was not enough: the test failed in the same way in a whole run of the suite. Work that a loop offloads now runs on platform threads, so that it can't take the carriers of virtual ones.

@@ -64,7 +64,8 @@ public final class ThreadLoop implements Loop {
 
     @Override
     public <T> CompletableFuture<T> offload(Callable<T> work) {
-        return Tasks.call(work, Thread::startVirtualThread);
+        // A virtual thread keeps its carrier while it waits for a disk, so a burst could stop all the others.
+        return Tasks.call(work, Thread.ofPlatform().name("offload").daemon()::start);
     }
 
     /** Uses the JDK's timer, so that whoever waits is let go even if this loop is stuck or has stopped. */
