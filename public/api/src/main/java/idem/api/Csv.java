@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * InvalidInputException} with the file and the line.
  */
 public final class Csv extends Table {
-    private static final byte NOT_SAMPLED = 0;
+    private static final String NOT_SAMPLED = "";
 
     /** From here on, a spreadsheet saves a whole number with an exponent, and only its first digits. */
     private static final BigDecimal SHORTENED_BY_SPREADSHEETS = new BigDecimal("1e11");
@@ -29,16 +29,16 @@ public final class Csv extends Table {
     private final CsvScanner rows;
     private final int width;
     private final boolean commaSeparated;
-    private byte decimalMark;
+    private String decimalMarks;
     private long row;
 
-    private Csv(InputFile file, CsvHeader header, CsvScanner rows, byte decimalMark, long firstRow) {
+    private Csv(InputFile file, CsvHeader header, CsvScanner rows, String decimalMarks, long firstRow) {
         super(file, header.columns());
         this.header = header;
         this.rows = rows;
         this.width = header.columns().size();
-        this.commaSeparated = header.separator() == ',';
-        this.decimalMark = decimalMark;
+        this.commaSeparated = header.separator() == ',' && (width > 1 || header.declared());
+        this.decimalMarks = decimalMarks;
         this.row = firstRow - 1;
     }
 
@@ -52,8 +52,8 @@ public final class Csv extends Table {
     }
 
     static Csv whole(InputFile file, String... columns) {
-        CsvHeader header = CsvHeader.find(file, columns);
-        Csv csv = new Csv(file, header, allRows(file, header), NOT_SAMPLED, 0);
+        CsvHeader header = new CsvHeaderSearch(file, columns).find();
+        Csv csv = new Csv(file, header, header.rowsBelow(file), NOT_SAMPLED, 0);
         Set<String> seen = new HashSet<>();
         for (String column : header.columns()) {
             if (!column.isEmpty() && !seen.add(column)) {
@@ -66,7 +66,7 @@ public final class Csv extends Table {
 
     static Csv part(CsvSplit split) {
         CsvScanner rows = split.header().scanner(split.file(), split.start(), split.end(), split.linesBefore());
-        return new Csv(split.file(), split.header(), rows, split.decimalMark(), split.firstRow());
+        return new Csv(split.file(), split.header(), rows, split.decimalMarks(), split.firstRow());
     }
 
     /** Only a pass from the start can tell a line's end from a line break within quotes. */
@@ -82,7 +82,8 @@ public final class Csv extends Table {
             if (count == 0) {
                 return splits;
             }
-            splits.add(new CsvSplit(file, header, decimalMark(), start, rows.position(), linesBefore, firstRow, count));
+            splits.add(
+                    new CsvSplit(file, header, decimalMarks(), start, rows.position(), linesBefore, firstRow, count));
         }
     }
 
@@ -108,6 +109,11 @@ public final class Csv extends Table {
         return Math.toIntExact(rows.line());
     }
 
+    /** {@return what separates the fields: a comma, a semicolon, a tab or a bar} */
+    public char separator() {
+        return (char) header.separator();
+    }
+
     @Override
     public InvalidInputException invalid(String problem) {
         return new InvalidInputException(file.name(), rows.line(), problem);
@@ -120,7 +126,7 @@ public final class Csv extends Table {
 
     @Override
     Table fork() {
-        return new Csv(file, header, rows.fork(), decimalMark, row + 1);
+        return new Csv(file, header, rows.fork(), decimalMarks, row + 1);
     }
 
     @Override
@@ -157,7 +163,7 @@ public final class Csv extends Table {
 
     @Override
     double numberAt(int field, String column) {
-        byte mark = commaSeparated ? NumberStyle.POINT : decimalMark();
+        byte mark = commaSeparated ? NumberStyle.POINT : decimalMark(field);
         double value = Numerals.decimal(rows.window(), rows.start(field), rows.end(field), mark);
         if (Double.isNaN(value)) {
             value = Double.parseDouble(plainNumber(field, column, "a finite decimal number"));
@@ -187,7 +193,7 @@ public final class Csv extends Table {
         if ((value.scale() < 0 && value.abs().compareTo(SHORTENED_BY_SPREADSHEETS) >= 0)
                 || (plain.contains(".") && value.abs().compareTo(EXACT_IN_A_DOUBLE) >= 0)) {
             throw mustBe(column, "a whole number in plain digits, since this form may have lost its last ones");
-        } else if (plain.matches("[-+]?[1-9]\\d{0,2}\\.000") && decimalMark() == NumberStyle.UNKNOWN) {
+        } else if (plain.matches("[-+]?[1-9]\\d{0,2}\\.000") && decimalMark(field) == NumberStyle.UNKNOWN) {
             throw ambiguous(field, column);
         }
         return whole;
@@ -204,9 +210,9 @@ public final class Csv extends Table {
             return withPoint.get();
         } else if (commaSeparated && withPoint.isEmpty()) {
             throw mustBe(column, rule + " with a decimal point, since commas separate the fields");
-        } else if (decimalMark() == NumberStyle.POINT) {
+        } else if (decimalMark(field) == NumberStyle.POINT) {
             return withPoint.orElseThrow(() -> mustBe(column, rule + " with a decimal point, as in the first rows"));
-        } else if (decimalMark() == NumberStyle.COMMA && !commaSeparated) {
+        } else if (decimalMark(field) == NumberStyle.COMMA && !commaSeparated) {
             return withComma.orElseThrow(() -> mustBe(column, rule + " with a decimal comma, as in the first rows"));
         } else if (withPoint.isPresent() && withComma.isPresent()) {
             throw ambiguous(field, column);
@@ -230,19 +236,22 @@ public final class Csv extends Table {
         return invalid("expected " + width + " fields, found " + rows.fields() + " in " + quoted(line) + advice);
     }
 
-    private byte decimalMark() {
-        if (decimalMark == NOT_SAMPLED) {
-            decimalMark = NumberStyle.markOf(allRows(file, header));
+    private byte decimalMark(int field) {
+        return (byte) decimalMarks().charAt(field);
+    }
+
+    /** In a table of keys and values, each row holds another kind of thing, so none shows how another is written. */
+    private String decimalMarks() {
+        if (decimalMarks.isEmpty()) {
+            decimalMarks = has("key") && has("value")
+                    ? NumberStyle.noMarks(width)
+                    : NumberStyle.marksOf(header.rowsBelow(file), width);
         }
-        return decimalMark;
+        return decimalMarks;
     }
 
     /** {@return whether a field begins with an ASCII character that can be seen} */
     private boolean isPrintable(int field) {
         return rows.start(field) < rows.end(field) && rows.window()[rows.start(field)] > ' ';
-    }
-
-    private static CsvScanner allRows(InputFile file, CsvHeader header) {
-        return header.scanner(file, header.end(), file.size(), header.lastLine());
     }
 }

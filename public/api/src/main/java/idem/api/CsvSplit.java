@@ -4,7 +4,7 @@ package idem.api;
 record CsvSplit(
         InputFile file,
         CsvHeader header,
-        byte decimalMark,
+        String decimalMarks,
         long start,
         long end,
         long linesBefore,

@@ -1,5 +1,7 @@
 package idem.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,40 +11,57 @@ final class NumberStyle {
     static final byte POINT = '.';
     static final byte COMMA = ',';
 
-    /** The file's first rows show neither decimal mark, or both. No field can hold this byte, which is not UTF-8. */
+    /** A column's first rows show neither decimal mark, or both. No field can hold this byte, which is not UTF-8. */
     static final byte UNKNOWN = -1;
 
     private static final int SAMPLED_ROWS = 1_000;
     private static final int MAX_CHARS = 1_100;
     private static final Pattern WITH_POINT = form("\\.", ",");
     private static final Pattern WITH_COMMA = form(",", ".");
+    private static final Pattern MISSING = Pattern.compile("(?i)\\h*+(?:#?n/?a|nan|null|none|\\\\N|-|)\\h*+");
 
     private NumberStyle() {}
 
-    /** {@return the decimal mark of the numbers in the first rows that can be read in only one way} */
-    static byte markOf(CsvScanner rows) {
-        boolean point = false;
-        boolean comma = false;
+    /**
+     * {@return a character for each column: the decimal mark of its first numbers that have only one reading} Only a
+     * column of nothing but numbers shows a mark, and only for itself, since 4.10 may also be a code, a version or a day.
+     * If two columns disagree, neither is trusted.
+     */
+    static String marksOf(CsvScanner rows, int width) {
+        boolean[] notPoint = new boolean[width];
+        boolean[] notComma = new boolean[width];
         try {
-            for (int row = 0; row < SAMPLED_ROWS && rows.next(); row++) {
-                for (int field = 0; field < rows.fields(); field++) {
+            for (int row = 0; row < SAMPLED_ROWS && rows.next() && rows.fields() == width; row++) {
+                for (int field = 0; field < width; field++) {
                     String text = rows.text(field);
-                    boolean withPoint = plain(text, POINT).isPresent();
-                    boolean withComma = plain(text, COMMA).isPresent();
-                    point |= withPoint && !withComma;
-                    comma |= withComma && !withPoint;
+                    if (!MISSING.matcher(text).matches()) {
+                        notPoint[field] |= plain(text, POINT).isEmpty();
+                        notComma[field] |= plain(text, COMMA).isEmpty();
+                    }
                 }
             }
         } catch (InvalidInputException _) {
             // The broken row is refused when the cursor gets there.
         }
-        return point == comma ? UNKNOWN : point ? POINT : COMMA;
+        byte[] marks = new byte[width];
+        for (int field = 0; field < width; field++) {
+            marks[field] = notPoint[field] == notComma[field] ? UNKNOWN : notComma[field] ? POINT : COMMA;
+        }
+        String shown = new String(marks, ISO_8859_1);
+        return shown.indexOf(POINT) >= 0 && shown.indexOf(COMMA) >= 0 ? noMarks(width) : shown;
+    }
+
+    static String noMarks(int width) {
+        return Character.toString(Byte.toUnsignedInt(UNKNOWN)).repeat(width);
     }
 
     /** {@return the number as Java writes it, if {@code text} is one whose decimal mark is {@code mark}} */
     static Optional<String> plain(String text, byte mark) {
         Matcher parts = (mark == POINT ? WITH_POINT : WITH_COMMA).matcher(text);
         if (text.length() > MAX_CHARS || !parts.matches()) {
+            return Optional.empty();
+        } else if (parts.group("group") != null && !parts.group("exponent").isEmpty()) {
+            // Nothing writes thousands before an exponent, so the point in 1.234E+05 is a decimal point.
             return Optional.empty();
         }
         String whole = parts.group("group") == null

@@ -2,19 +2,19 @@ package idem.cli;
 
 import idem.api.Csv;
 import idem.api.InputFile;
+import idem.api.InvalidInputException;
 import idem.cluster.transport.Sha256;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,9 +26,6 @@ final class SettingsOverlay implements RandomAccessInput {
     private static final String FILE = "settings.csv";
     private static final String KEY = "key";
     private static final String VALUE = "value";
-
-    private static final Pattern HEADER = Pattern.compile("(?im)^(?=.*key)(?=.*value).*?(?:key|value)[\" ]*([,;\t|])");
-    private static final int MOST_BYTES_BEFORE_ROWS = 1 << 16;
 
     private final RandomAccessInput base;
     private final List<String> files;
@@ -70,11 +67,14 @@ final class SettingsOverlay implements RandomAccessInput {
     private String merge(Optional<InputFile> own, Map<String, String> settings) {
         List<String> columns = List.of(KEY, VALUE);
         List<Map<String, String>> rows = new ArrayList<>();
-        Map<String, String> unused = new LinkedHashMap<>(settings);
+        Map<String, Map<String, String>> wanted = new LinkedHashMap<>();
+        settings.forEach((key, value) -> wanted.put(key.strip(), Map.of(KEY, key, VALUE, value)));
+        Map<String, Map<String, String>> unused = new LinkedHashMap<>(wanted);
+        Map<String, InvalidInputException> misspelt = new HashMap<>();
         char separator = ',';
         if (own.isPresent()) {
             Csv csv = Csv.open(base, FILE, KEY, VALUE);
-            separator = separatorOf(own.get());
+            separator = csv.separator();
             columns = Stream.concat(
                             columns.stream(),
                             csv.columns().stream()
@@ -83,14 +83,27 @@ final class SettingsOverlay implements RandomAccessInput {
             while (csv.next()) {
                 Map<String, String> row = columns.stream().collect(Collectors.toMap(column -> column, csv::text));
                 String key = csv.trimmed(KEY);
-                if (settings.containsKey(key)) {
-                    row.put(VALUE, settings.get(key));
-                    unused.remove(key);
-                }
+                wanted.forEach((given, setting) -> {
+                    if (given.equals(key)) {
+                        row.put(VALUE, setting.getOrDefault(VALUE, ""));
+                        unused.remove(key);
+                    } else if (letters(given).equalsIgnoreCase(letters(key))) {
+                        misspelt.put(
+                                given,
+                                csv.invalid("this row's key is " + key + ", but --set has " + given
+                                        + "; spell them alike, or give each a row"));
+                    }
+                });
                 rows.add(row);
             }
         }
-        unused.forEach((key, value) -> rows.add(Map.of(KEY, key, VALUE, value)));
+        for (String key : unused.keySet()) {
+            // With a second row, a program might silently go on with the first.
+            if (misspelt.containsKey(key)) {
+                throw misspelt.get(key);
+            }
+        }
+        rows.addAll(unused.values());
         StringBuilder text = new StringBuilder(line(columns, separator));
         for (Map<String, String> row : rows) {
             text.append(line(
@@ -99,17 +112,15 @@ final class SettingsOverlay implements RandomAccessInput {
         return text.toString();
     }
 
-    /** Returns the separator of the header, which {@link Csv} has found to be there. */
-    private static char separatorOf(InputFile file) {
-        byte[] start = new byte[(int) Math.min(file.size(), MOST_BYTES_BEFORE_ROWS)];
-        file.read(0, start, 0, start.length);
-        Matcher header = HEADER.matcher(new String(start, StandardCharsets.ISO_8859_1));
-        return header.find() ? header.group(1).charAt(0) : ',';
+    private static String letters(String key) {
+        return key.replaceAll("[-_\\h]", "");
     }
 
     private static String line(List<String> cells, char separator) {
+        // Without quotes, a row of empty cells would be no row.
+        boolean empty = cells.stream().allMatch(String::isBlank);
         return cells.stream()
-                .map(cell -> cell.chars().anyMatch(c -> c == separator || c == '"' || c == '\n' || c == '\r')
+                .map(cell -> empty || cell.chars().anyMatch(c -> c == separator || c == '"' || c == '\n' || c == '\r')
                         ? '"' + cell.replace("\"", "\"\"") + '"'
                         : cell)
                 .collect(Collectors.joining(String.valueOf(separator), "", "\n"));

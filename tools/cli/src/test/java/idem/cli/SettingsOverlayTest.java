@@ -2,6 +2,7 @@ package idem.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.verifier.MemoryInput;
 import java.io.IOException;
@@ -29,6 +30,30 @@ class SettingsOverlayTest {
                 .isEqualTo("key;value;Why\nrate;1,5;\"a; b\"\nseed ;7;luck\n");
         assertThat(merged(Map.of("settings.csv", "key,value\na,1\n"), "b", "x,\"y"))
                 .isEqualTo("key,value\na,1\nb,\"x,\"\"y\"\n");
+    }
+
+    /** An archive holds the merged file, and verify applies the settings to it again. */
+    @Test
+    void mergingTwiceChangesNothing() {
+        for (String own : new String[] {"key,value\n", "key,value\nseed,1\n", "key,value\n\"\",\n"}) {
+            String once = merged(Map.of("settings.csv", own), " seed", "7");
+            assertThat(once).containsOnlyOnce("seed").contains("seed,7");
+            assertThat(merged(Map.of("settings.csv", once), " seed", "7")).isEqualTo(once);
+        }
+    }
+
+    @Test
+    void aKeyThatTheFileSpellsOtherwiseIsRefused() {
+        assertThatThrownBy(() -> merged(Map.of("settings.csv", "key,value\nrandom_seed,1\n"), "Random-Seed", "7"))
+                .hasMessageContainingAll("settings.csv:2:", "random_seed", "Random-Seed");
+        assertThat(merged(Map.of("settings.csv", "key,value\nn,1\nN,2\n"), "N", "7"))
+                .isEqualTo("key,value\nn,1\nN,7\n");
+    }
+
+    @Test
+    void aTitleDoesNotChooseTheSeparator() {
+        assertThat(merged(Map.of("settings.csv", "Each key, and its value\nkey;value\nlimit;250.000\n"), "seed", "7"))
+                .isEqualTo("key;value\nlimit;250.000\nseed;7\n");
     }
 
     @Test

@@ -1,0 +1,28 @@
+# A code in another column made 250.000 a thousand times too small
+
+**Found by.** An independent review. Testers of the data formats and of the clients suspected the related cases by reading.
+
+**How it showed.** In a file with semicolons and a zone called `4.10`, the values `250.000` and `120.000` were summed to 370, with exit code 0.
+
+**Cause.** `Csv` chose between two readings on evidence that proves nothing. The same mistake was in several places:
+
+| guess | what went wrong | now |
+| --- | --- | --- |
+| Any column shows the decimal mark. | A code, a day, a list or an address chose it. | Only the column itself does, if it holds nothing but numbers. |
+| One setting shows another's mark. | `version;4.10` did the same, and `--set x=1.125` became 1125 beside `1,5`. | The rows of a table of keys and values show nothing. |
+| A file of one column is separated by commas. | `250.000` was 250. | Its column must show the mark, or `sep=,` must say so. |
+| Thousands may come before an exponent. | `1.234E+05` could be 1234E+05. | They may not. |
+| The comma is tried on 100 rows before the semicolon, and `sep=` is ignored. | A note such as `a,value,b` became the header, and the rows above it were lost. | The first line wins, and `sep=` is obeyed. |
+| One name proves the header and the separator. | The title `Value,,` was the header. Under `Value, EUR;Zone`, `1,5` was 1. | A title of one cell is passed over. The other cases are refused. |
+| `--set` finds the separator with a pattern of its own. | A title turned semicolons into commas, and so `250.000` into 250. | It asks `Csv`. |
+| `--set` matches a key exactly. | ` seed` or `Seed` added a second row. With ` seed`, each merge added one more, so an archived run could not be verified. | Spaces around a key don't count, and another spelling is refused. |
+
+Evidence from the other columns that a program reads as numbers was considered and left out: it would depend on the order of reading, and so differ between a file and its splits.
+
+**Test.** `CsvReadingsTest` reads each case whole and in splits. `SettingsOverlayTest` has the cases of `--set`.
+
+**Cost.** Some files that were read rightly by luck are now refused: those without commas as separators in which a column has only numbers such as `12.345`.
+A run of 0.2.0 that read such a file, or whose `--set` added a second row for a key, is verified only by 0.2.0. `Csv.separator` is new. No format changes.
+
+**What remains.** A column that holds only things shaped like numbers is taken for numbers. If it mixes a code such as `4.10` with `250.000`, and the table's columns are not `key` and `value`,
+its bytes are those of an honest column of decimals.

@@ -1,0 +1,91 @@
+package idem.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Where a file has two readings, only sound evidence chooses one, and it chooses alike for the file and its splits. */
+class CsvReadingsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            zone;value/n4.10;250.000/nsouth;120.000               ! t.csv:2: value is "250.000"
+            day;value/n31.12;250.000                              ! t.csv:2: value is "250.000"
+            perils;value/n1,2;1.250                               ! t.csv:2: value is "1.250"
+            host|value/n192.168.100.200|1.250                     ! t.csv:2: value is "1.250"
+            version,value/n4.10,"1,250"                           ! t.csv:2: value is "1,250"
+            key;value/nversion;4.10/nlimit;250.000                ! t.csv:3: value is "250.000"
+            Key;Value/nrate;1,5/nfactor;1.125                     ! t.csv:3: value is "1.125"
+            name;value/nlimit;250.000/nversion;4.10/nzone;north   ! t.csv:2: value is "250.000"
+            value/n250.000/n120.000                               ! t.csv:2: value is "250.000"
+            sep=;/nvalue/n250.000                                 ! t.csv:3: value is "250.000"
+            Value, EUR;Zone/n1,5;north/n2,5;south                 ! t.csv:1: either "," or ";" could separate the fields
+            Sum of,Value,/nvalue,id,name/n1,2,a                   ! t.csv:1: either this line or line 2 could be the header
+            sep=:/nvalue/n1                                       ! t.csv:1: sep= must name a comma
+            """)
+    void refusesWhatCouldBeMisread(String text, String message) {
+        assertThatThrownBy(() -> whole(text)).hasMessageStartingWith(message);
+        assertThatThrownBy(() -> inSplits(text)).hasMessageStartingWith(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            zone;value/n4.10;250.000/nsouth;1,5          ! [250000.0, 1.5]
+            zone;value/n4.10;250.000/nsouth;1.000.000    ! [250000.0, 1000000.0]
+            perils;value/n1,2;1.250/nall;0.5             ! [1.25, 0.5]
+            key;value/nrate;1,5/nfactor;0.125            ! [1.5, 0.125]
+            id;value/n1;1,5/n2;1.234E+05                 ! [1.5, 123400.0]
+            value/n1.250/n0.500                          ! [1.25, 0.5]
+            sep=,/nvalue/n1.250                          ! [1.25]
+            sep=;/nvalue/n1,5                            ! [1.5]
+            "sep=,"/nvalue,a;b/n1,2;3                    ! [1.0]
+            value,a;b/n1,2                               ! [1.0]
+            value,"a;b"/n1,"2;3"                         ! [1.0]
+            Value/nid;value/n1;2                         ! [2.0]
+            Value,,/n,,/nid,value,name/n1,2,a            ! [2.0]
+            value;note/n1;a,value,b/n2;c,3,d             ! [1.0, 2.0]
+            value,kind/n1,value/n2,cost                  ! [1.0, 2.0]
+            """)
+    void readsWhatHasOneReading(String text, String values) {
+        assertThat(Arrays.toString(whole(text))).isEqualTo(values);
+        assertThat(Arrays.toString(inSplits(text))).isEqualTo(values);
+    }
+
+    @Test
+    void aWholeNumberTakesNoMarkFromAnotherColumn() {
+        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,1.000"}) {
+            assertThatThrownBy(() -> Table.open(file(text)).longIntegers("n"))
+                    .hasMessageContaining("decimals or thousands");
+        }
+    }
+
+    @Test
+    void aWordForAMissingNumberLeavesTheColumnOneOfNumbers() {
+        Table rows = Table.open(file("id\tx/n1\t1.250/n2\tNA/n3\t/n4\t0.5"));
+        rows.next();
+        assertThat(rows.number("x")).isEqualTo(1.25);
+    }
+
+    @Test
+    void aCommaInAColumnsNameIsNoSeparatorIfTheRowsLackIt() {
+        assertThat(Table.open(file("Zone;Loss, net/nnorth;2")).columns()).containsExactly("Zone", "Loss, net");
+    }
+
+    private static double[] whole(String text) {
+        return Table.open(file(text), "value").numbers("value");
+    }
+
+    private static double[] inSplits(String text) {
+        return Table.splits(file(text), 1, "value").stream()
+                .flatMapToDouble(split -> Arrays.stream(Table.open(split).numbers("value")))
+                .toArray();
+    }
+
+    private static InputFile file(String text) {
+        return InputFile.of("t.csv", text.replace("/n", "\n").getBytes(UTF_8));
+    }
+}
