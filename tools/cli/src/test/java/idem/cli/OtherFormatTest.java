@@ -21,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the commands make of the folders of other builds. */
 @Timeout(300)
 class OtherFormatTest {
+    private static final int FIRST_THAT_STARTS_AGAIN = 7;
+
     @TempDir
     Path folder;
 
@@ -31,7 +33,7 @@ class OtherFormatTest {
 
     /** The third node's log is shorter than the others', and one run was running. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
     void anOldClusterServesTheSameRunsAndTakesNewOnes(int format) throws Exception {
         OldCluster old = OldCluster.unpack(format, folder).onFreePorts();
 
@@ -45,7 +47,9 @@ class OtherFormatTest {
         assertThat(after.getLast().number()).isEqualTo("1010");
         for (int place = 0; place < before.size(); place++) {
             Run run = before.get(place);
-            if (run.isRunning()) {
+            if (run.isRunning() && format >= FIRST_THAT_STARTS_AGAIN) {
+                awaitNewStart(old, run);
+            } else if (run.isRunning()) {
                 assertThat(after.get(place).phase()).isEqualTo("failed");
                 assertThat(after.get(place).error()).contains("was begun by", "its saved results stand");
             } else {
@@ -60,7 +64,7 @@ class OtherFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
     void resultsAreReadFromOldFoldersWithoutChangingThem(int format) throws IOException {
         OldCluster old = OldCluster.unpack(format, folder);
         Map<Path, String> before = hashesIn(old.folder());
@@ -125,6 +129,18 @@ class OtherFormatTest {
             String manifest = run.number() + ".manifest";
             List<String> lines = Files.readAllLines(old.shown().resolve(manifest));
             assertThat(Files.readAllLines(out.resolveSibling(manifest))).containsAll(lines.subList(1, lines.size()));
+        }
+    }
+
+    private static void awaitNewStart(OldCluster old, Run run) throws InterruptedException {
+        while (true) {
+            String status = succeed("status", run.number(), "--json", "--cluster", old.folder())
+                    .out();
+            assertThat(status).contains("\"phase\":\"running\"");
+            if (status.contains("\"earlier_builds\":[{")) {
+                return;
+            }
+            Thread.sleep(200);
         }
     }
 

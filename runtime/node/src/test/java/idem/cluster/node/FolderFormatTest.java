@@ -32,7 +32,9 @@ class FolderFormatTest {
                 "5 5.mirror 6",
                 "5.mirror 6 6.mirror",
                 "6 6.mirror 7",
-                "6.mirror 7 7.mirror"
+                "6.mirror 7 7.mirror",
+                "7 7.mirror 8",
+                "7.mirror 8 8.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -40,7 +42,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-7", "format-7.mirror");
+        assertThat(marks()).containsExactly("format-8", "format-8.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -60,7 +62,8 @@ class FolderFormatTest {
                 "3 3.mirror 5 5.mirror",
                 "4 4.mirror 5 5.mirror",
                 "5 5.mirror 6 6.mirror",
-                "6 6.mirror 7 7.mirror"
+                "6 6.mirror 7 7.mirror",
+                "7 7.mirror 8 8.mirror"
             })
     void aFolderOverWhichAnOlderBackupWasCopiedIsRefused(String marks) throws IOException {
         folderMarked(marks);
@@ -78,10 +81,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("7 7.mirror 8");
+        folderMarked("8 8.mirror 9");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 8");
-        assertThat(marks()).containsExactly("format-7", "format-7.mirror", "format-8");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 9");
+        assertThat(marks()).containsExactly("format-8", "format-8.mirror", "format-9");
     }
 
     @Test
