@@ -31,5 +31,7 @@ Most were settled on two small models and then held for all eight, and for PiWin
 a step that would pay on a loss of 0 (it doesn't); ground-up allocation rule 0; insured allocation rule 1; a threshold above 0; bins whose mean is off centre; curves without return periods;
 sets of several summaries; that all items share one draw of the hazard if `correlations` is empty or absent (remembered); the binary `fm_` and `summaryxref` tables, of which the published cases have none. For `fm_policytc.bin` the documents list the fields in another order than Oasis's CSV files have them, and the CSV's is taken.
 
+These guesses were later [compared with Oasis's source](bugs/oasis-rules-are-guessed.md), and several were wrong.
+
 **Totals are doubles.** Oasis adds in floats: PiWind's large portfolio has limits of exactly 31,500,000, and Oasis reports from 31,493,324 to 31,506,306 for them. Copying that would
 need its order of addition, to give worse answers. So the comparison allows such a portfolio 2.2 × 10⁻⁴.

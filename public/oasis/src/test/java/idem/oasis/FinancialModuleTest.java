@@ -16,6 +16,8 @@ class FinancialModuleTest {
     private static final String LINKS = "from_agg_id,level_id,to_agg_id ";
     private static final String POLICIES = "level_id,agg_id,layer_id,profile_id ";
     private static final String OUTPUTS = "output,agg_id,layer_id ";
+    private static final String STEPS =
+            "profile_id,calcrule_id,deductible1,limit1,step_id,trigger_start,trigger_end,payout_start,limit2,scale1,scale2 ";
 
     /** A rule and its columns, and then what it pays of 1,000. A column that a rule doesn't use is 9. */
     private static final List<String> PLAIN_RULES = List.of(
@@ -57,7 +59,6 @@ class FinancialModuleTest {
             "11,10,50,9,9,9,9,9,9=950",
             "13,500,50,200,9,9,9,9,9=800",
             "19,0.5,50,0,9,9,9,9,9=500",
-            "21,0.125,50,200,9,9,9,9,9=800",
             "26,0.125,200,300,9,900,9,9,9=800",
             "35,0.5,0,100,9,0.875,9,9,9=875",
             "36,10,300,0,9,0.875,9,9,9=700",
@@ -83,7 +84,7 @@ class FinancialModuleTest {
     @Test
     void aStepPaysOnlyInItsRange() throws Exception {
         assertPayments(
-                "profile_id,calcrule_id,deductible1,limit1,step_id,trigger_start,trigger_end,payout_start,limit2,scale1,scale2 ",
+                STEPS,
                 List.of(
                         "27,100,300,1,0.5,1,0.25,0,0,0=300",
                         "27,100,300,1,0.25,0.5,0.25,0,0,0=0",
@@ -103,6 +104,80 @@ class FinancialModuleTest {
                 profile_id,calcrule_id,deductible1,limit1,step_id,trigger_start,trigger_end,payout_start,limit2,scale1,scale2
                 1,31,0,0,1,0.1,0.3,100,0,0,0 1,28,0,0,2,0.3,1,1,0,0,0""");
         assertThat(folder.run().rows("ils")).isEqualTo("1,1,100 1,2,600 1,3,2000");
+    }
+
+    /** A chain of levels above one loss of 1,000, and what OasisLMF pays. A rule's columns end with its limit. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3,1000,0,0,0,5000                    | 0
+            39,1000,0,0,0,0                      | 0
+            103,1000,0,0,0,5000                  | 0
+            16,0.7,0,0,0,0 39,300,0,0,0,0        | 0
+            41,300,0,0,0,800                     | 800
+            10,300,0,0,0,0                       | 1000
+            36,300,0,200,0,1                     | 700
+            40,250,0,0,0,5000 10,0,0,50,0,0      | 750
+            40,250,0,0,0,5000 11,0,100,0,0,0     | 650
+            41,0,0,0,0,800 11,0,100,0,0,0        | 700
+            2,250,0,0,0,5000 10,0,0,50,0,0       | 750
+            17,0.25,0,0,0,5000 10,0,0,50,0,0     | 750
+            18,0.125,0,0,0,5000 10,0,0,50,0,0    | 750
+            20,250,0,0,0,0 10,0,0,50,0,0         | 0
+            34,250,0,0,0,0 10,0,0,50,0,0         | 750
+            14,0,0,0,0,500 11,100,300,0,0,0      | 400
+            15,600,0,0,0,0.5 10,0,0,50,0,0       | 600
+            33,1,0,0,0,5000 10,0,0,50,0,0        | 0
+            1,300,0,0,0,750 10,0,0,100,0,0 10,100,0,200,0,0 | 650
+            """)
+    void nestedTermsPayWhatOasisPays(String chain, int paid) throws Exception {
+        String[] levels = chain.split(" ", -1);
+        losses(1000);
+        programme(
+                "",
+                rows(levels.length, n -> "1," + n + ",1"),
+                rows(levels.length, n -> n + ",1,1," + n),
+                "1,1,1",
+                rows(levels.length, n -> n + "," + levels[n - 1] + ",1,0,0"));
+        assertThat(folder.run().rows("ils")).isEqualTo(paid == 0 ? "" : "1,1," + paid);
+    }
+
+    /** The first step pays 100. The second adds a sum, replaces it by a part of the loss, or adds half of it. */
+    @ParameterizedTest
+    @CsvSource({"31, 200, 400", "28, 0.25, 375", "37, 0.25, 375", "28, 0, 150"})
+    void aStepSeesWhatThoseBeforeItPay(int rule, String payout, int paid) throws Exception {
+        steps("1,31,0,0,1,0.1,1,100,0,0,0 1," + rule + ",0,999,2,0.1,1," + payout + ",999,0,0.5");
+        assertThat(folder.run().rows("ils")).isEqualTo("1,1," + paid);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1,31,0,0,2,0,1,1,0,0,0 1,31,0,0,1,0,1,1,0,0,0                        | :3: step_id must be 1 only
+            1,31,0,0,1,0,1,1,0,0,0 2,31,0,0,1,0,1,1,0,0,0 1,31,0,0,2,0,1,1,0,0,0 | :4: profile_id must be in the row after
+            """)
+    void stepsThatOasisWouldDropAreRefused(String rows, String message) {
+        steps(rows);
+        folder.assertRefused(message);
+    }
+
+    /** Profile 1 is a deductible, and profile 2 one across layers. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1,1,1 2,1,2 1,2,1 2,2,1   | 1,1,1,1 1,1,2,1 1,2,1,1 1,2,2,1 2,1,1,2 | agg_id 1 of level 2 has terms across layers
+            1,1,1 2,1,1 1,2,1 1,3,1   | 1,1,1,1 1,1,2,1 2,1,1,2 3,1,1,1 3,1,2,1 | agg_id 1 of level 2 has terms across layers
+            1,1,1 2,1,1 -1,2,1 -2,2,1 | 1,1,1,1 2,1,1,1 2,1,2,1                 | agg_id 1 of level 2 has layers above items
+            """)
+    void aShapeThatOasisTakesOtherwiseIsRefused(String links, String policies, String message) {
+        losses(1000, 500);
+        programme("", links, policies, "1,1,1 2,1,2 3,2,1 4,2,2", deductibles(100) + " 2,112,100,0,0,0,0,1,0,0");
+        folder.assertRefused(message);
+    }
+
+    @Test
+    void soIsAStepThatOasisPaysWithoutALoss() {
+        steps("1,12,1000,0,0,0,0,0,0,0,0 2,31,0,0,1,0,1,77,0,0,0");
+        folder.addRow("input/fm_programme.csv", "1,2,1");
+        folder.addRow("input/fm_policytc.csv", "2,1,1,2");
+        folder.assertRefused("agg_id 1 of level 2 has a step with trigger_start 0 above a deductible");
     }
 
     /** A shared deductible of 160 leaves 400 and 240, of which the items' own deductibles take 50 and all. */
@@ -127,7 +202,7 @@ class FinancialModuleTest {
 
     /**
      * Each item has a deductible of 200, and the first also a limit of 850. A maximum of 100 would give 300 back, but the
-     * first item has room for only 50, and the second for its 200.
+     * first item has room for only 50, and the second for its 200. Oasis shares those 1,350 as if each had got 150 back.
      */
     @Test
     void aMaximumDeductibleGivesBackOnlyWhatTheLimitsBelowAllow() throws Exception {
@@ -138,7 +213,7 @@ class FinancialModuleTest {
                 "1,1,1,1 1,2,1,2 2,1,1,3",
                 "1,1,1 2,2,1",
                 "1,1,200,0,0,0,850,0,0,0 2,12,200,0,0,0,0,0,0,0 3,10,0,0,100,0,0,0,0,0");
-        assertThat(folder.run().rows("ils")).isEqualTo("1,1,850 1,2,500");
+        assertThat(folder.run().rows("ils")).isEqualTo("1,1,916.07 1,2,433.93");
     }
 
     /** A deductible takes 100 and a limit 150 more, so only 50 of a minimum of 300 is left to take from the 750. */
@@ -198,6 +273,8 @@ class FinancialModuleTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             input/fm_profile.csv        | 2,32,0,0,0,0,0,0,0,0 | :3: calcrule_id must be a calculation rule
+            input/fm_profile.csv        | 2,21,0,0,0,0,0,0,0,0 | :3: calcrule_id must be 13
+            input/fm_profile.csv        | 2,140,0,0,0,0,0,0,0,0 | :3: calcrule_id must be a calculation rule
             input/fm_programme.csv      | -1,1,1               | :4: from_agg_id -1 is repeated in level 1
             input/fm_programme.csv      | -3,1,1               | :4: from_agg_id -3 is not the negative of an input's id
             input/fm_xref.csv           | 13,1,1               | :4: agg_id must be unique for its layer_id
@@ -222,6 +299,12 @@ class FinancialModuleTest {
         reinsured();
         programme("RI_4/", "31,1,1 32,1,1", "1,1,1,1", "1,31,1 2,32,1", deductibles(0));
         folder.assertRefused("input/RI_4/fm_policytc.csv: might change the losses");
+    }
+
+    private void steps(String rows) {
+        losses(1000);
+        programme("", "1,1,1", "1,1,1,1", "1,1,1", "");
+        folder.table("input/fm_profile", STEPS + rows);
     }
 
     private void reinsured() {

@@ -123,6 +123,33 @@ class ReportsTest {
                         "7,1,3,4,750 7,1,3,2,750 7,1,4,4,750 7,1,4,2,750 8,1,3,4,750 8,1,3,2,250 8,1,4,4,750 8,1,4,2,500");
     }
 
+    /** Of 20 years, two lose 1,500 and 1,000. Both 16 and 12 lie between them, and 8 lies beyond the lesser. */
+    @Test
+    void pointsBetweenRanksAreThoseOfOasis() throws Exception {
+        folder.table("settings", "key,value years,20 samples,0");
+        folder.table("static/returnperiods", "return_period 16 12 8");
+        ask("\"ord_output\": {\"ept_mean_sample_aep\": true, \"return_period_file\": true}");
+        assertThat(folder.run().rows("gul_S1_ept"))
+                .isEqualTo("1,1,3,16,1300 1,1,3,12,1100 1,1,3,8,0 1,1,4,16,1400 1,1,4,12,1300 1,1,4,8,833.333333");
+    }
+
+    @Test
+    void aSummaryWhoseEventsNeverOccurHasNoRowsByPeriod() throws Exception {
+        folder.table("static/occurrence_lt", "event_id,period_no,occ_year,occ_month,occ_day 3,1,1,1,1");
+        OasisFolder.Results results = folder.run();
+        assertThat(results.rows("gul_S1_palt") + results.rows("gul_S1_ept") + results.rows("gul_S1_psept"))
+                .isEmpty();
+    }
+
+    @Test
+    void theTermsAreTakenFromParquetBeforeCsv() throws Exception {
+        TableWriter profiles = TableWriter.of(
+                "p.parquet", Column.int32("profile_id"), Column.int32("calcrule_id"), Column.float32("deductible1"));
+        profiles.add(1).add(12).add(100).endRow();
+        folder.files.put("input/fm_profile.parquet", profiles.finish());
+        assertThat(folder.run().rows("il_S1_melt")).startsWith("1,1,1,nan,0,900,");
+    }
+
     /** So many samples put each event in a batch of its own. Exactly half of event 2's are a loss. */
     @Test
     void eventsThatAreWorkedOutApartMeetInOrder() throws Exception {

@@ -99,6 +99,30 @@ class SamplingTest {
     }
 
     @Test
+    void perilsShareTheExposedValueEvenIfTheirLossesAreLeftAlone() throws Exception {
+        twoItems("1,1,10,2,5 2,1,10,3,5", 0);
+        run("gul_alloc_rule,0");
+        assertThat(of(1, -3)).containsExactly(500);
+    }
+
+    @Test
+    void multiplyingDoesNotCapOnePerilsAmount() throws Exception {
+        folder.table("input/coverages", "coverage_id,tiv 1,200");
+        folder.table("input/items", ITEMS + "1,1,10,5,5");
+        run("gul_alloc_rule,3");
+        assertThat(of(1, -1)).containsExactly(300);
+    }
+
+    @Test
+    void onlyTheFirstBinCountsAsNoLoss() throws Exception {
+        folder.addRow("static/damage_bin_dict.csv", "8,0,0.1,0,1");
+        folder.addRow("static/vulnerability.csv", "7,1,1,0.25\n7,1,8,0.75");
+        folder.table("input/items", ITEMS + "1,1,10,7,5");
+        run("");
+        assertThat(of(1, -4)).containsExactly(0.75f);
+    }
+
+    @Test
     void damageCanBeAnAmountOrDaysOfAYear() throws Exception {
         twoItems("1,1,10,5,5 2,2,10,6,5", 0);
         run("samples,1");

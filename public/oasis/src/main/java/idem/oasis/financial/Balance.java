@@ -31,11 +31,12 @@ final class Balance {
         if (deducted > mostTotal) {
             double excess = deducted - mostTotal;
             double returned = Math.min(excess, underLimit);
-            set(loss + returned, deducted - returned, overLimit + excess - returned, underLimit - returned);
+            set(loss + returned, mostTotal, overLimit + excess - returned, underLimit - returned);
         } else if (deducted + amount > mostTotal) {
             take(mostTotal - deducted);
         } else if (deducted + amount < leastTotal) {
-            // What a limit has cut off already would have been lost anyway, so it counts first.
+            take(amount);
+            // What a limit has cut off already would have been lost anyway, so it is the first to make up the minimum.
             double absorbed = Math.min(leastTotal - deducted, overLimit);
             overLimit -= absorbed;
             deducted += absorbed;
@@ -45,11 +46,12 @@ final class Balance {
         }
     }
 
-    void limit(double limit) {
+    /** Takes the most that may be given back if the loss is within the limit. */
+    void limit(double limit, double room) {
         if (loss > limit) {
             set(limit, deducted, overLimit + loss - limit, 0);
-        } else if (underLimit > limit - loss) {
-            underLimit = limit - loss;
+        } else if (underLimit > room) {
+            underLimit = room;
         }
     }
 

@@ -106,17 +106,20 @@ final class BalanceCalculator implements NodeCalculator {
 
     /**
      * Gives one of the balances that add up to {@code sum} its share of the change from {@code old} to {@code now}. A
-     * deductible that is returned goes to those with room under their limits. All else goes in proportion to the losses.
+     * deductible that is returned goes by the room under their limits or, if it uses all that up, by what was deducted.
+     * All else goes in proportion to the losses or, where none is left, to what limits have cut off.
      */
     private static void allocate(Balance one, Balance sum, Balance old, Balance now) {
         double returned = Math.max(0, old.deducted - now.deducted);
         if (returned > 0) {
             double own =
-                    returned * (sum.underLimit > 0 ? one.underLimit / sum.underLimit : one.deducted / sum.deducted);
+                    returned * (now.underLimit > 0 ? one.underLimit / sum.underLimit : one.deducted / sum.deducted);
             one.loss += own;
             one.deducted -= own;
         }
-        double weight = sum.loss + returned > 0 ? one.loss / (sum.loss + returned) : 0;
+        double weight = sum.loss + returned > 0
+                ? one.loss / (sum.loss + returned)
+                : sum.overLimit > 0 ? one.overLimit / sum.overLimit : 0;
         one.set(
                 now.loss * weight,
                 one.deducted + Math.max(0, now.deducted - old.deducted) * weight,

@@ -31,12 +31,16 @@ final class ProgrammeReader {
     private final List<Terms> terms = new ArrayList<>();
     private final String linksFile;
     private final String termsFile;
+    private final ShapeCheck shapes;
 
     /** By input: how many layers it has so far. */
     private final int[] layers;
 
     /** By input: the last level that names it directly, up to which it may skip levels. */
     private final long[] lastNamed;
+
+    /** Unless a link of the first level changes an id, Oasis takes that level's nodes for the inputs themselves. */
+    private boolean firstLevelGroups;
 
     /** Takes the items if they are the inputs, since some terms need their values. */
     ProgrammeReader(Folder folder, String directory, long[] inputIds, Optional<Items> items) {
@@ -55,6 +59,7 @@ final class ProgrammeReader {
         Rows policies =
                 folder.open(directory + "fm_policytc", "level_id", "level_id:i agg_id:i layer_id:i profile_id:i");
         termsFile = policies.file();
+        shapes = new ShapeCheck(termsFile);
         readTerms(policies);
         if (nodes.isEmpty()) {
             throw new InvalidInputException(linksFile, "has no rows, so no item feeds a node");
@@ -149,6 +154,7 @@ final class ProgrammeReader {
                     .computeIfAbsent(rows.longInteger("to_agg_id"), _ -> new Node(new ArrayList<>(), new TreeMap<>()))
                     .feeds()
                     .add(new Feed(from, rows.line()));
+            firstLevelGroups |= level == 1 && from != rows.longInteger("to_agg_id");
             Integer named = from < 0 ? inputs.get(-from) : null;
             if (named != null) {
                 lastNamed[named] = Math.max(lastNamed[named], level);
@@ -222,6 +228,7 @@ final class ProgrammeReader {
             boolean idle =
                     own.values().stream().allMatch(profile -> terms.get(profile).changesNothing());
             int count = countLayers(levelId, node.getKey(), own, idle, fed);
+            checkShape(levelId, node.getKey(), node.getValue(), count, fed);
             for (int input : fed) {
                 layers[input] = count;
                 activeOf[input] = idle ? -1 : active;
@@ -239,6 +246,19 @@ final class ProgrammeReader {
                 Arrays.copyOf(firstTerms, active),
                 allTerms.stream().mapToInt(Integer::intValue).toArray(),
                 Arrays.copyOf(values, active));
+    }
+
+    private void checkShape(long levelId, long nodeId, Node node, int count, int[] fed) {
+        boolean regrouping = node.feeds().stream().anyMatch(feed -> feed.from() < 0);
+        shapes.check(new ShapeCheck.Node(
+                "agg_id " + nodeId + " of level " + levelId,
+                node.termsByLayer().values().stream().map(terms::get).toList(),
+                count,
+                node.feeds().size(),
+                fed,
+                regrouping || (levelId == 1 && firstLevelGroups),
+                regrouping,
+                levelId == nodes.lastKey()));
     }
 
     /** A node's layers are numbered from 1, so a gap is a row that was lost. An input with one layer feeds them all. */

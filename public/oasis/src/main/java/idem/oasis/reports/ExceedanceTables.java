@@ -41,7 +41,7 @@ final class ExceedanceTables {
         for (int method = 1; method <= (samples > 0 ? 4 : 1); method++) {
             for (boolean aggregate : new boolean[] {false, true}) {
                 if (isWanted(method, aggregate)) {
-                    List<Observations.Point> curve = curve(observe(periods, method, aggregate));
+                    List<Observations.Point> curve = curve(observe(periods, method, aggregate), method > 1);
                     write(overall, new int[] {periods.summaryId(), method}, aggregate, false, curve);
                     write(overall, new int[] {periods.summaryId(), method}, aggregate, true, curve);
                 }
@@ -57,7 +57,7 @@ final class ExceedanceTables {
     private void addBySample(PeriodLosses periods, boolean aggregate) {
         List<List<Observations.Point>> curves = new ArrayList<>();
         for (int sample = 0; sample < samples; sample++) {
-            curves.add(curve(periods.observe(aggregate, Losses.FIRST_SAMPLE + sample, 1)));
+            curves.add(curve(periods.observe(aggregate, Losses.FIRST_SAMPLE + sample, 1), true));
         }
         for (boolean tailMeans : new boolean[] {false, true}) {
             for (int sample = 0; sample < samples; sample++) {
@@ -66,8 +66,12 @@ final class ExceedanceTables {
         }
     }
 
-    private List<Observations.Point> curve(Observations losses) {
-        return returnPeriods.length == 0 ? losses.atEachLoss() : losses.at(returnPeriods);
+    /** Oasis does not keep samples of 0, so those alone make no curve. */
+    private List<Observations.Point> curve(Observations losses, boolean sampled) {
+        if (sampled && losses.ranked(1) == 0) {
+            return List.of();
+        }
+        return returnPeriods.length == 0 ? losses.atEachLoss() : losses.reportedAt(returnPeriods);
     }
 
     private boolean isWanted(int method, boolean aggregate) {

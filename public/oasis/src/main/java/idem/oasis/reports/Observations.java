@@ -67,25 +67,56 @@ final class Observations {
         return points;
     }
 
+    /**
+     * {@return the curve at some return periods as Oasis reports it} It has no points unless an event occurs. A point
+     * beyond the least loss is 0, and a tail mean takes in the earlier points that lie between the same two ranks.
+     */
+    List<Point> reportedAt(double[] returnPeriods) {
+        List<Point> exact = losses.length == 0 ? List.of() : at(returnPeriods);
+        List<Point> points = new ArrayList<>();
+        for (Point point : exact) {
+            double rank = rankOf(point.returnPeriod());
+            boolean beyond = ranked((long) rank) == 0;
+            double sum = sumAbove(rank);
+            double terms = rank - 1;
+            for (Point other : exact) {
+                if (other.returnPeriod() >= point.returnPeriod() && rankOf(other.returnPeriod()) == rank) {
+                    sum += beyond ? 0 : other.loss();
+                    terms++;
+                }
+            }
+            points.add(new Point(point.returnPeriod(), beyond ? 0 : point.loss(), sum / terms));
+        }
+        return points;
+    }
+
     /** {@return the curve at those of some return periods that there are enough observations for} */
     List<Point> at(double[] returnPeriods) {
         List<Point> points = new ArrayList<>();
         double total = (double) count;
         for (double period : returnPeriods) {
             if (period <= total) {
-                double rank = Math.ceil(total / period);
+                double rank = rankOf(period);
                 double loss = ranked((long) rank);
                 if (rank > 1) {
                     double fraction = (period - total / rank) / (total / (rank - 1) - total / rank);
                     loss += fraction * (ranked((long) rank - 1) - loss);
                 }
-                double above = 0;
-                for (int i = (int) Math.max(0, losses.length - (rank - 1)); i < losses.length; i++) {
-                    above += losses[i];
-                }
-                points.add(new Point(period, loss, (above + loss) / rank));
+                points.add(new Point(period, loss, (sumAbove(rank) + loss) / rank));
             }
         }
         return points;
+    }
+
+    private double rankOf(double returnPeriod) {
+        return Math.ceil((double) count / returnPeriod);
+    }
+
+    private double sumAbove(double rank) {
+        double sum = 0;
+        for (int i = (int) Math.max(0, losses.length - (rank - 1)); i < losses.length; i++) {
+            sum += losses[i];
+        }
+        return sum;
     }
 }

@@ -64,7 +64,7 @@ public record OrdReport(
         ExceedanceTables curves = new ExceedanceTables(format(), flags, samples, returnPeriods);
         for (List<EventLoss> summary : bySummary.values()) {
             PeriodLosses periods = PeriodLosses.of(summary, occurrences, timeline.periods());
-            if (flags.contains("alt_period")) {
+            if (flags.contains("alt_period") && !periods.totals().isEmpty()) {
                 average(averages, periods, 1, periods.observe(true, Losses.MEAN, 1));
                 if (samples > 0) {
                     average(averages, periods, 2, periods.observe(true, Losses.FIRST_SAMPLE, samples));

@@ -12,7 +12,7 @@ final class DamageCdf {
     private static final double INSIDE = 3e-8;
 
     /** A bin whose mean is this near its middle, as a part of its width, is uniform. */
-    private static final double CENTRED = 5e-7;
+    private static final double CENTRED = 5e-6;
 
     private static final int GUIDES_PER_STEP = 32;
 
@@ -88,12 +88,10 @@ final class DamageCdf {
         return heights;
     }
 
+    /** As in Oasis, only the model's first bin can stand for no loss. */
     double chanceOfLoss() {
-        int step = 0;
-        while (step < steps && allBins.get(bins[step]).mean() == 0) {
-            step++;
-        }
-        return Math.max(0, 1 - bounds[step]);
+        boolean secondIsFirst = allBins.getFirst().id() < 0 && allBins.get(1).mean() == 0;
+        return Math.max(0, 1 - heights[0] - (secondIsFirst ? heights[1] : 0));
     }
 
     DamageBin worstBin() {

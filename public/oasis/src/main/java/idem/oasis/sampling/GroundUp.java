@@ -213,7 +213,7 @@ public final class GroundUp {
                 values[row * width + Losses.MEAN] = sampling.round(damage.mean * cost);
             }
             if (moments > 1) {
-                values[row * width + Losses.EXPOSED] = rule == PerilRule.UNCHANGED ? value : value / (end - start);
+                values[row * width + Losses.EXPOSED] = value / (end - start);
                 values[row * width + Losses.LARGEST] = sampling.round(damage.largest * cost);
             }
         }

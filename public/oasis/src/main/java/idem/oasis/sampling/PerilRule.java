@@ -17,7 +17,7 @@ public enum PerilRule {
             sum = this == MULTIPLICATIVE ? sum + losses[at] : sampling.round(sum + losses[at]);
         }
         double combined = this == MULTIPLICATIVE && value > 0 ? multiplied(losses, first, end, step, value) : value;
-        if (sum > combined) {
+        if (sum > (this == MULTIPLICATIVE ? 0 : combined)) {
             double factor = combined / sum;
             for (int at = first; at < end; at += step) {
                 losses[at] = sampling.round(losses[at] * factor);
@@ -41,8 +41,8 @@ public enum PerilRule {
     private static double multiplied(double[] losses, int first, int end, int step, double value) {
         double spared = 1;
         for (int at = first; at < end; at += step) {
-            spared *= Math.max(0, 1 - losses[at] / value);
+            spared *= 1 - losses[at] / value;
         }
-        return value * (1 - spared);
+        return value * Math.max(0, 1 - spared);
     }
 }

@@ -19,6 +19,9 @@ public final class Folder {
     private static final String ENDING = "\\.(csv(\\.gz)?|(bin|idx)(\\.z)?|parquet)$";
     private static final String ANY_TABLE = ".*\\.(csv|tsv|bin|idx|parquet)([./].*)?";
 
+    /** The tables for which Oasis takes Parquet before CSV. */
+    private static final String PARQUET_FIRST = ".*/(fm_\\w+|\\w+summaryxref|\\w+_summary_map|quantile|footprint\\w*)";
+
     private final Input input;
     private final boolean asOasis;
 
@@ -93,7 +96,7 @@ public final class Folder {
         return new BinaryRows(file, headerBytes, file.size(), layout);
     }
 
-    /** Opens a table in a form that names its columns: CSV, or else Parquet. */
+    /** Opens a table in a form that names its columns: CSV or Parquet. */
     public Rows openHeaded(String table, String key) {
         String file = table + ".csv";
         if (hasFile(file) && hasFile(file + ".gz")) {
@@ -105,9 +108,9 @@ public final class Folder {
                         spelled(table + ending), "is in a form that this program does not read; give it as CSV");
             }
         }
-        if (hasFile(file + ".gz")) {
-            file += ".gz";
-        } else if (!hasFile(file) && hasFile(table + ".parquet")) {
+        file += hasFile(file + ".gz") ? ".gz" : "";
+        if (hasFile(table + ".parquet")
+                && (!hasFile(file) || (asOasis && lower(table).matches(PARQUET_FIRST)))) {
             file = table + ".parquet";
         }
         read.add(lower(table));
