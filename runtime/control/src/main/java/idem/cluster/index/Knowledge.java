@@ -57,6 +57,11 @@ final class Knowledge {
         }
     }
 
+    /** Says whether its end is known, with every result up to it. */
+    synchronized boolean hasEnd() {
+        return results.size() >= resultsAtStop;
+    }
+
     synchronized Lifecycle lifecycle() {
         return lifecycle;
     }
@@ -66,7 +71,7 @@ final class Knowledge {
     }
 
     synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
-        boolean stopped = results.size() >= resultsAtStop;
+        boolean stopped = hasEnd();
         return new IndexProgress(
                 number,
                 lifecycle.serial(),

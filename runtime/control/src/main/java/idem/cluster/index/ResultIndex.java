@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Lifecycle;
@@ -63,6 +64,8 @@ public final class ResultIndex implements ResultNames {
     private final boolean incomplete;
 
     private volatile Tombstones tombstones = Tombstones.NONE;
+    private RunStarts starts = RunStarts.NONE;
+    private volatile Set<String> startingHashes = Set.of();
     /** Whether the file may have records that the tombstones have outdated. */
     private volatile boolean needsCompacting;
     /** What has been appended since a compaction began to read the file, while one is under way. */
@@ -144,6 +147,25 @@ public final class ResultIndex implements ResultNames {
     @Override
     public boolean names(String sha256) {
         return hashes.contains(sha256);
+    }
+
+    @Override
+    public boolean startsRun(String sha256) {
+        return startingHashes.contains(sha256);
+    }
+
+    /** Has {@link #startsRun} name the blobs of some starts, until their runs are deleted. */
+    public synchronized void spare(RunStarts known) {
+        starts = known.only((identity, start) -> start.state() != null && !isDeleted(identity, start.serial()));
+        startingHashes = starts.blobs().map(BlobRef::sha256).collect(Collectors.toSet());
+    }
+
+    public boolean isDeleted(String identity, RunSerial serial) {
+        return tombstones.cover(identity, serial);
+    }
+
+    public boolean knowsEndOf(String identity) {
+        return knowledge.getOrDefault(identity, new Knowledge()).hasEnd();
     }
 
     /** Keeps, durably, what something other than the leader says of some runs. */
@@ -335,7 +357,7 @@ public final class ResultIndex implements ResultNames {
         if (update.tombstones() != null) {
             tombstones = tombstones.plus(update.tombstones());
             forgetDeletedRuns();
-        }
+ spare(starts); }
         RunListing listing = update.listing();
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {

@@ -380,7 +380,7 @@ final class Coordinators {
     private @Nullable Tagged create(RunRecord record) {
         long run = record.id();
         long tag = record.tag();
-        Confirmation confirmation = record.origin().checks().confirm() ? new Confirmation() : null;
+        Confirmation confirmation = record.needsTwin() ? new Confirmation() : null;
         return ports.forRun(tag)
                 .map(given -> {
                     var coordinator = new Coordinator(

@@ -199,7 +199,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
-            case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run(), restore.queued()));
+            case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run(), restore.start()));
             case Request.Listing listing -> recovery.list(listing);
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();

@@ -62,7 +62,7 @@ final class MissingTwins {
 
     private static boolean lacksTwin(RunRecord run, Ledger ledger) {
         return run.isAdmitted()
-                && run.origin().checks().confirm()
+                && run.needsTwin()
                 && Twins.partnerOf(run, ledger.runs()).isEmpty();
     }
 

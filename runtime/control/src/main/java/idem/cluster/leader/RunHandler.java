@@ -179,7 +179,7 @@ final class RunHandler {
     RunStatus status(RunRecord run, Ledger ledger) {
         RunState state = run.state();
 
-        BlobRef outcome = state.outcome();
+        BlobRef outcome = run.isRunning() ? null : state.outcome();
         return new RunStatus(
                 run.id(),
                 run.identity(),
@@ -196,12 +196,12 @@ final class RunHandler {
                         ? rewirer.blockedReason(run).orElseGet(() -> coordinators.blockedReason(run.id()))
                         : "",
                 outcome == null ? null : ledger.locate(outcome),
-                state.error(),
+                run.isRunning() ? "" : state.error(),
                 IntStream.range(0, state.execution().shards().size())
                         .mapToObj(state::ownerOf)
                         .toList(),
                 queue.placeOf(run, ledger),
-                run.ticket().attempt(),
+                run.ticket().requeues(),
                 run.lifecycle().hold());
     }
 

@@ -69,11 +69,24 @@ public sealed interface Entry {
     @Tag(12)
     record SkipRuns(@Tag(1) long lastRun) implements Entry {}
 
-    /** Adds what a recovery found of a run. One that is new to the ledger joins the queue, if it comes with its {@code queued} state. */
+    /**
+     * Adds what a recovery found of a run.
+     *
+     * @param queued what logs of format 7 have in place of a {@code start}: the state of a run that waited for its first turn
+     * @param start given if the run is to wait in the queue again, or if what has no holder in {@code run} is to be computed again
+     */
     @Tag(10)
-    record Restore(@Tag(1) RunListing run, @Tag(2) @Nullable RunState queued) implements Entry {
+    record Restore(@Tag(1) RunListing run, @Tag(2) @Nullable RunState queued, @Tag(3) @Nullable RunStart start) implements Entry {
+        public Restore(RunListing run, @Nullable RunStart start) {
+            this(run, null, start);
+        }
+
         public Restore(RunListing run) {
             this(run, null);
+        }
+
+        @Nullable RunStart startInAnyFormat() {
+            return queued == null ? start : new RunStart(run.lifecycle().serial(), 0, RunStart.Stage.WAITING, queued, 0);
         }
     }
 

@@ -78,7 +78,7 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
-            case Entry.Restore restore -> restore(restore.run(), restore.queued());
+            case Entry.Restore restore -> restore(restore.run(), restore.startInAnyFormat());
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,
@@ -300,24 +300,20 @@ public record Ledger(
                 : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
     }
 
-    /**
-     * A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. One that has
-     * changed builds has left the queue, whatever an old log says, and that log's plan is not for its build.
-     */
-    private Ledger restore(RunListing found, @Nullable RunState queued) {
+    /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */
+    private Ledger restore(RunListing found, @Nullable RunStart start) {
         if (deletions.tombstones().cover(found)) {
             return with(roster);
         }
         long number =
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
-        return with(runWithIdentity(found.identity())
-                .map(known -> known.with(found.lifecycle()).completedBy(found))
-                .orElseGet(() -> queued == null
-                                || found.origin() == null
-                                || !found.origin().earlierBuilds().isEmpty()
-                        ? RunRecord.restored(number, found)
-                        : RunRecord.submitted(number, new Entry.Submit(found.identity(), found.origin(), queued), false)
-                                .with(found.lifecycle())));
+        Optional<RunRecord> known = runWithIdentity(found.identity()).map(run -> run.with(found.lifecycle()));
+        if (start == null || !start.suits(found.origin())) {
+            return with(known.map(run -> run.completedBy(found)).orElseGet(() -> RunRecord.restored(number, found)));
+        }
+        RunRecord run = known.orElseGet(() ->
+                start.isWaiting() ? RunRecord.queuedAgain(number, found, start) : RunRecord.restored(number, found));
+        return with(Recomputation.complete(run, found, start));
     }
 
     private Ledger advance(Entry.Advance advance) {

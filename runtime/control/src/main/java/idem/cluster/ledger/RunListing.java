@@ -134,6 +134,11 @@ public record RunListing(
         return Stream.concat(confirmed.stream(), unconfirmed.stream()).toList();
     }
 
+    /** Lists the blobs of the confirmed results and of the outcome that have no holder. */
+    public Stream<BlobRef> missingBlobs() {
+        return new RunListing(number, identity, null, stop, confirmed, List.of()).blobs().filter(blob -> blob.holders().isEmpty());
+    }
+
     /** Lists every blob that it names. */
     public Stream<BlobRef> blobs() {
         return Stream.of(

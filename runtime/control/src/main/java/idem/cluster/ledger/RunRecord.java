@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     makes one run
  * @param cutShort whether a recovery found the run, but not its end
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
- * @param recomputing whether a recovery found that it had finished, and left it running since some of its bytes were gone
+ * @param recomputing whether a recovery found that it had finished, and had it run since some of its bytes were gone
  * @param claims what a running twin has published. They are no results: no client is told of them, and their bytes are not kept.
  */
 public record RunRecord(
@@ -64,6 +64,12 @@ public record RunRecord(
                 Lifecycle.of(serial));
     }
 
+    /** Makes a run that waits in the queue again, as {@code start} shows that it did. It has no results yet. */
+    static RunRecord queuedAgain(long id, RunListing listing, RunStart start) {
+        var submit = new Entry.Submit(listing.identity(), Objects.requireNonNull(listing.origin()), Objects.requireNonNull(start.state()));
+        return submitted(id, submit, false).with(listing.lifecycle()).with(new QueueTicket(true, start.attempt(), false, 0));
+    }
+
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
     static RunRecord restored(long id, RunListing listing) {
         Map<String, SavedResult> byName = new LinkedHashMap<>();
@@ -98,6 +104,16 @@ public record RunRecord(
         return isRunning() && !ticket.queued();
     }
 
+    /** Says whether it has finished before, and runs only to make good a loss. */
+    public boolean isRepeat() {
+        return isRunning() && state.outcome() != null;
+    }
+
+    /** Says whether it may save only what a twin agrees with. A repeat is held to the hashes on which the two have agreed. */
+    public boolean needsTwin() {
+        return origin.checks().confirm() && !isRepeat();
+    }
+
     public RunSerial serial() {
         return lifecycle.serial();
     }
@@ -120,12 +136,12 @@ public record RunRecord(
         Map<Boolean, List<SavedResult>> doubtful = state.results().stream()
                 .collect(Collectors.partitioningBy(result -> unconfirmed.contains(result.name())));
         var stop = new RunListing.Stop(
-                state.phase(), state.outcome(), state.error(), state.results().size());
+                isRepeat() ? Phase.FINISHED : state.phase(), state.outcome(), state.error(), state.results().size());
         return new RunListing(
                 id,
                 identity,
                 origin.equals(Origin.UNKNOWN) ? null : origin,
-                isRunning() || cutShort ? null : stop,
+                (isRunning() && !isRepeat()) || cutShort ? null : stop,
                 doubtful.getOrDefault(false, List.of()),
                 doubtful.getOrDefault(true, List.of()),
                 lifecycle);
@@ -155,7 +171,7 @@ public record RunRecord(
     }
 
     RunRecord after(RunCommand command) {
-        RunState next = namingBuildsIfFailed(coordinatedState().apply(command));
+        RunState next = namingBuildsIfFailed(Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
         if (!isTwin()) {
             return with(next);
         }
@@ -212,6 +228,10 @@ public record RunRecord(
         return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket, claims, lifecycle);
     }
 
+    RunRecord recomputingIn(RunState next) {
+        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, true, ticket, claims, lifecycle);
+    }
+
     /** An attempt that ends leaves its checkpoints to the next. */
     RunRecord with(QueueTicket next) {
         RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
@@ -235,9 +255,7 @@ public record RunRecord(
             if (stop == null || (!stop.isConfirmed() && !gains)) {
                 return with(completed);
             }
-            if (stop.phase() == Phase.FINISHED && (isGone(stop.outcome()) || lacksBytes(completed))) {
-                return new RunRecord(
-                        id, identity, origin, completed, cutShort, unconfirmed, true, ticket, claims, lifecycle);
+            if (stop.phase() == Phase.FINISHED && completed.foreseeing(stop.outcome(), stop.why()).lacksBytes()) { return recomputingIn(completed);
             }
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
@@ -253,12 +271,4 @@ public record RunRecord(
         return next.stoppedAs(RunState.stopped(next.phase(), next.results(), next.outcome(), why));
     }
 
-    private static boolean lacksBytes(RunState state) {
-        return state.results().stream().anyMatch(SavedResult::isMissing);
-    }
-
-    /** A recovery gives no holder to a blob that it did not find. */
-    private static boolean isGone(@Nullable BlobRef blob) {
-        return blob != null && blob.holders().isEmpty();
-    }
 }

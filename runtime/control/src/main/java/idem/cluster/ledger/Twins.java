@@ -43,7 +43,7 @@ public final class Twins {
     }
 
     private static Optional<RunRecord> align(RunRecord run, RunRecord twin) {
-        if (run.isRunning() && !twin.isRunning()) {
+        if (run.isRunning() && run.needsTwin() && !twin.isRunning()) {
             // The brackets keep a replay that the twin disagrees with from disputing what both runs computed.
             String how = twin.state().error().isEmpty()
                     ? "was stopped"

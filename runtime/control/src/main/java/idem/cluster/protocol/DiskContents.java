@@ -1,6 +1,6 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.Address;
@@ -18,14 +18,14 @@ import java.util.Set;
  */
 public record DiskContents(
         List<RunListing> runs,
-        QueuedRuns queued,
+        RunStarts starts,
         Tombstones tombstones,
         Set<String> copies,
         List<Address> nodes,
         long lastRun,
         List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, QueuedRuns.NONE, Tombstones.NONE, copies, nodes, 0, List.of());
+        this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, 0, List.of());
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.RunStart;
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.IndexProgress;
@@ -264,8 +265,8 @@ public sealed interface Request {
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
-    /** Adds what a recovery found of a run. One that the ledger lacks goes back to the queue, if it was {@code queued}. */
-    record Restore(RunListing run, @Nullable RunState queued) implements ForLeader {
+    /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
+    record Restore(RunListing run, @Nullable RunStart start) implements ForLeader {
         public Restore(RunListing run) {
             this(run, null);
         }

@@ -1,6 +1,8 @@
 package idem.cluster.recovery;
 
-import idem.cluster.ledger.QueuedRuns;
+import java.util.Optional;
+import idem.cluster.ledger.RunStart;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiskInventory {
     private final Map<String, List<Integer>> holders = new HashMap<>();
     private List<RunListing> runs = List.of();
-    private QueuedRuns queued = QueuedRuns.NONE;
+    private RunStarts starts = RunStarts.NONE;
     private Tombstones tombstones = Tombstones.NONE;
 
     /** Takes in one disk, which the results will name by the given number. */
@@ -34,27 +36,21 @@ public final class DiskInventory {
         tombstones = tombstones.plus(contents.tombstones());
         runs = RunListing.byRun(
                 Stream.concat(runs.stream(), contents.runs().stream()).filter(run -> !tombstones.cover(run)));
-        add(contents.queued());
-    }
-
-    void add(QueuedRuns more) {
-        queued = queued.plus(more);
+        starts = starts.plus(contents.starts());
     }
 
     Tombstones tombstones() {
         return tombstones;
     }
 
-    QueuedRuns queued() {
-        return queued;
-    }
+    
 
     /** Lists the blobs that some run names, and for which a disk has a file. */
     List<BlobRef> namedIn(DiskContents disk) {
         Map<String, BlobRef> named = new LinkedHashMap<>();
         Stream.concat(
                         runs.stream().flatMap(RunListing::blobs),
-                        queued.waiting().values().stream().flatMap(state -> state.durableBlobs().stream()))
+                        starts.blobs())
                 .filter(blob -> disk.copies().contains(blob.sha256()))
                 .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
         return List.copyOf(named.values());
@@ -74,21 +70,16 @@ public final class DiskInventory {
         return new BlobRef(blob.sha256(), blob.size(), List.copyOf(holders.getOrDefault(blob.sha256(), List.of())));
     }
 
-    /** Returns the state from which a queued run can begin, unless a blob of it is gone. */
-    private @Nullable RunState startOf(RunListing run) {
-        RunState state = queued.waiting().get(run.identity());
-        return state == null
-                        || state.durableBlobs().stream()
-                                .anyMatch(blob -> locate(blob).holders().isEmpty())
-                ? null
-                : RunState.submitted(
-                                locate(state.plan()),
-                                state.packs().stream().map(this::locate).toList(),
-                                state.execution().shards().size())
-                        .along(state.line())
-                        .withInput(state.input().stream().map(this::locate).toList())
-                        .withWiringInput(
-                                state.wiringInput().stream().map(this::locate).toList());
+    /** Returns what a run can begin from, unless a blob of it is gone. An index may know of more than the logs do. */
+    private @Nullable RunStart startOf(RunListing run) {
+        return Optional.ofNullable(starts.byIdentity().get(run.identity()))
+                .filter(start -> start.suits(run.origin()))
+                .map(start -> start.withBlobs(this::locate))
+                .filter(start -> start.blobs().stream().noneMatch(blob -> blob.holders().isEmpty()))
+                .map(start -> run.stop() != null || (start.attempt() == 0 && !run.results().isEmpty())
+                        ? start.noLongerWaiting()
+                        : start)
+                .orElse(null);
     }
 
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
@@ -113,6 +104,6 @@ public final class DiskInventory {
                                 .filter(result -> !result.isMissing())
                                 .toList()),
                 all.stream().filter(agreed.negate()).toList(),
-                all.isEmpty() && run.stop() == null ? startOf(run) : null);
+                startOf(run));
     }
 }

@@ -1,5 +1,7 @@
 package idem.cluster.recovery;
 
+import idem.engine.run.Phase;
+import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunListing;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
@@ -16,12 +18,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listing has each name once. Its blobs' holders are the disks on which they were found, if any.
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
- * @param queued the state in which it was submitted, if it was still waiting for its first turn, and its program and input were found
+ * @param start what it can begin from, if a disk knows that, and its program and input were found
  */
 public record FoundRun(
         RunListing listing,
         List<SavedResult> disputed,
-        @Nullable RunState queued) {
+        @Nullable RunStart start) {
+    public boolean isQueued() {
+        return start != null && start.isWaiting();
+    }
+
+    /** Says whether it has finished, and no copy of its outcome was found, which holds its receipt. */
+    public boolean lacksReceipt() {
+        return listing.withResults(List.of(), List.of()).missingBlobs().findAny().isPresent();
+    }
+
+    /** Says whether it has finished, and can compute again what was not found. */
+    public boolean canMakeGoodALoss() {
+        return start != null
+                && listing.wholeStop().filter(stop -> stop.phase() == Phase.FINISHED).isPresent()
+                && listing.missingBlobs().findAny().isPresent();
+    }
+
+
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
@@ -38,14 +57,13 @@ public record FoundRun(
                 kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
-                        .toList(),
-                queued);
+                        .toList(), start);
     }
 
-    /** Says whether the run is known to have stopped, and every result that it saved was found. */
+    /** Says whether the run is known to have stopped, and every result that it saved was found, with its receipt. */
     public boolean isWhole() {
         return listing.wholeStop().isPresent()
                 && disputed.isEmpty()
-                && missing().isEmpty();
+                && listing.missingBlobs().findAny().isEmpty();
     }
 }

@@ -1,8 +1,10 @@
 package idem.cluster.recovery;
 
+import idem.engine.ports.BlobRef;
+import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
-import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -83,7 +85,7 @@ public final class Recovery implements AutoCloseable {
             throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
-        this.survivors = Survivors.find(calls, nodes, _ -> true, QueuedRuns.NONE);
+        this.survivors = Survivors.find(calls, nodes, _ -> true);
         ConnectivityCheck.requireThisProtocol(transport, survivors.silent());
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
@@ -190,8 +192,7 @@ public final class Recovery implements AutoCloseable {
         Survivors found = Survivors.find(
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
-                joined,
-                survivors.queued());
+                joined);
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()
@@ -200,8 +201,11 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.Unanswered(found.silent()));
         commit(nodes, new Request.SkipRuns(lastRun));
         commit(nodes, new Request.AddTombstones(found.tombstones()));
+        Set<String> lost = (needsNewGroup() ? found : survivors).missingHashes();
         for (FoundRun run : found.runs()) {
-            restore(nodes, run.listing(), run.queued());
+            // What a working group saves while the disks are being read may seem to have no copy, but not twice.
+            boolean runs = run.isQueued() || run.listing().missingBlobs().map(BlobRef::sha256).anyMatch(lost::contains);
+            restore(nodes, run.listing(), runs ? run.start() : null);
 
             announceDisputed(nodes, found.nodes(), run);
         }
@@ -265,13 +269,13 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** A group that was kept serves clients meanwhile, and an end that came before its results would fail the run. */
-    private void restore(List<Address> nodes, RunListing run, @Nullable RunState queued)
+    private void restore(List<Address> nodes, RunListing run, @Nullable RunStart start)
             throws IOException, InterruptedException {
         int results = run.results().size();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice, queued));
+            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice, start));
         }
     }
 

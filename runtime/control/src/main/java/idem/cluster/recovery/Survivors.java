@@ -1,6 +1,6 @@
 package idem.cluster.recovery;
 
-import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -39,7 +39,6 @@ public record Survivors(
         Map<Address, ClusterGeneration> generations,
         List<Address> silent,
         List<FoundRun> runs,
-        QueuedRuns queued,
         Tombstones tombstones,
         long lastRun,
         List<String> unreadable) {
@@ -49,17 +48,12 @@ public record Survivors(
     private static final int BLOBS_PER_READING = 500;
     private static final long BYTES_PER_READING = 64 << 20;
 
-    /**
-     * Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent.
-     *
-     * @param queued what an earlier reading found in replicas that may since have been set aside
-     */
-    static Survivors find(
-            Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, QueuedRuns queued) {
+    /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
+    static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted) {
         Map<Address, ClusterGeneration> generations = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
-        findings.add(queued);
+        
         List<String> unreadable = new ArrayList<>();
         Map<Address, Reply.Inventory> inventories = new LinkedHashMap<>();
         Set<Address> named = new LinkedHashSet<>(first);
@@ -86,7 +80,7 @@ public record Survivors(
                 .max()
                 .orElse(0);
         return new Survivors(
-                generations, silent, findings.runs(), findings.queued(), findings.tombstones(), lastRun, unreadable);
+                generations, silent, findings.runs(),  findings.tombstones(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -131,9 +125,7 @@ public record Survivors(
     Survivors withDamageOf(Survivors earlier) {
         return new Survivors(
                 generations,
-                silent,
-                runs,
-                queued,
+                silent, runs,
                 tombstones,
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
@@ -141,8 +133,13 @@ public record Survivors(
                         .toList());
     }
 
+    /** Returns the hashes of the saved results' chunks, and of the outcomes, of which no copy was found. */
+    Set<String> missingHashes() {
+        return runs.stream().flatMap(run -> run.listing().missingBlobs()).map(BlobRef::sha256).collect(Collectors.toSet());
+    }
+
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(generations, silent, nextRuns, queued, tombstones, lastRun, unreadable);
+        return new Survivors(generations, silent, nextRuns, tombstones, lastRun, unreadable);
     }
 
     public List<Address> nodes() {

@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
@@ -9,7 +10,7 @@ import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.QueueTicket;
-import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
@@ -133,7 +134,7 @@ class DiskInventoryTest {
 
         FoundRun found = findings.runs().getLast();
         RunRecord restored = Ledger.EMPTY
-                .apply(new Entry.Restore(found.listing(), found.queued()))
+                .apply(new Entry.Restore(found.listing(), found.start()))
                 .runs()
                 .getFirst();
 
@@ -167,7 +168,7 @@ class DiskInventoryTest {
                 .deletions()
                 .tombstones();
         addUncommitted(0, acceptedBy(1));
-        findings.add(1, new DiskContents(List.of(), QueuedRuns.NONE, deleted, Set.of(), List.of(), 0, List.of()));
+        findings.add(1, new DiskContents(List.of(), RunStarts.NONE, deleted, Set.of(), List.of(), 0, List.of()));
 
         assertThat(findings.runs()).as("the runs that come back").isEmpty();
     }
@@ -200,7 +201,7 @@ class DiskInventoryTest {
     }
 
     private Stream<RunState> queued() {
-        return findings.runs().stream().flatMap(run -> Stream.ofNullable(run.queued()));
+        return findings.runs().stream().filter(FoundRun::isQueued).map(run -> Objects.requireNonNull(run.start()).state());
     }
 
     /** A log is not believed about a run's end, which may never have been committed. */
@@ -209,7 +210,7 @@ class DiskInventoryTest {
                 log.runs().stream().map(run -> run.listing().withoutStop()).toList();
         findings.add(
                 disk,
-                new DiskContents(runs, QueuedRuns.in(log), Tombstones.NONE, Set.of(copies), List.of(), 0, List.of()));
+                new DiskContents(runs, RunStarts.in(log), Tombstones.NONE, Set.of(copies), List.of(), 0, List.of()));
     }
 
     private static SavedResult chunked(List<Integer> holders, String... hashes) {

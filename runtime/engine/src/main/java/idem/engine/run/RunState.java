@@ -22,7 +22,7 @@ import org.pcollections.PMap;
  * @param line how the shards should first be placed
  * @param results in the order saved; entries are only ever added
  * @param trace what the results waited for, which has no bearing on anything else
- * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished
+ * @param outcome an encoded {@link idem.verifier.outcome.Outcome}, once the run has finished; it stays, as does the error, while the run is computed again
  * @param error why the run failed, or empty; one that has finished has failed too if an object halted or was left waiting
  * @param openChunks the chunks of results that are not yet saved, by their hashes
  * @param input the chunks of the files that its objects read; they stay for a while once it has stopped, for later runs
@@ -124,6 +124,32 @@ public record RunState(
                 Map.of(),
                 input,
                 wiringInput);
+    }
+
+    /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
+    public RunState asSubmitted(UnaryOperator<BlobRef> change) {
+        return submitted(change.apply(plan), packs.stream().map(change).toList(), execution.shards().size())
+                .along(line)
+                .withInput(input.stream().map(change).toList())
+                .withWiringInput(wiringInput.stream().map(change).toList());
+    }
+
+    /** Does as {@link #rewired}, from a state that was {@link #submitted}, and even if the run has finished. It keeps its outcome. */
+    public RunState restartedFrom(RunState start) {
+        return start.with(execution.restarted(start.execution.shards().size()), results)
+                .withTrace(trace)
+                .foreseeing(outcome, error);
+    }
+
+    /** Notes how a running run has already finished once. */
+    public RunState foreseeing(@Nullable BlobRef finalOutcome, String trouble) {
+        return new RunState(
+                phase, plan, packs, line, execution, results, trace, finalOutcome, trouble, openChunks, input, wiringInput);
+    }
+
+    /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
+    public boolean lacksBytes() {
+        return (outcome != null && outcome.holders().isEmpty()) || results.stream().anyMatch(SavedResult::isMissing);
     }
 
     public RunState withResults(List<SavedResult> nextResults) {

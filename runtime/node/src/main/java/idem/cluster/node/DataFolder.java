@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
+ * starts     see {@link StartsFile}; mirrored
  * changes    see {@link idem.cluster.access.ChangeLog}
  * revoked    see {@link idem.cluster.transport.Revocations}
  * control/   a folder for each replica, and the reserve
@@ -169,6 +171,18 @@ final class DataFolder implements AutoCloseable {
         return ResultIndex.open(indexIn(root), new DurableFiles(blobs()));
     }
 
+    /** Notes how to start the runs that the replicas have as running. Call it before they open, since they may be from a backup. */
+    void keepStarts(ResultIndex index) {
+        var file = new StartsFile(root);
+        RunStarts starts = file.readWith(OfflineVoterReader.readAll(control()));
+        index.spare(starts);
+        try {
+            file.keep(starts, index);
+        } catch (IOException e) {
+            LOG.warn("if {} is from a backup, its runs may be unable to compute lost results again: {}", root, e.toString());
+        }
+    }
+
     /** A folder that has lost its generation is in the first, and follows the first node of a later one that it meets. */
     ClusterGeneration generation() throws IOException {
         return MirroredFile.readUnlessLost(root.resolve("era"))
@@ -207,10 +221,10 @@ final class DataFolder implements AutoCloseable {
     private void setReplicasAside() throws IOException {
         VoterFolders.giveUpReserve(control());
         ResultIndex index = openIndex();
-        for (OfflineVoterReader replica : OfflineVoterReader.readAll(control())) {
-            index.keep(replica.runs());
-            index.keepLastRun(replica.lastRun());
-        }
+        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(control());
+        for (OfflineVoterReader replica : replicas) { index.keep(replica.runs()); index.keepLastRun(replica.lastRun()); }
+        var starts = new StartsFile(root);
+        starts.keep(starts.readWith(replicas), index);
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
             SealedFile.sync(root);

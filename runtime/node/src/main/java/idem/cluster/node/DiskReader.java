@@ -2,7 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
@@ -70,7 +70,7 @@ public record DiskReader(Path root) {
         return new DiskContents(
                 RunListing.byRun(
                         Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream())),
-                replicas.stream().map(OfflineVoterReader::queued).reduce(QueuedRuns.NONE, QueuedRuns::plus),
+                new StartsFile(root).readWith(replicas),
                 deleted.getFirst(),
                 blobs.hashes(unreadable),
                 replicas.stream()

@@ -321,7 +321,7 @@ public final class Node implements AutoCloseable {
                     new Reply.Whereabouts(transport.generation(), member.disk()),
                     new DiskContents(
                             onDisk.runs(),
-                            onDisk.queued(),
+                            onDisk.starts(),
                             onDisk.tombstones(),
                             onDisk.copies(),
                             members,
@@ -361,6 +361,7 @@ public final class Node implements AutoCloseable {
 
         RealMachine(VoterDisk replicas) throws IOException {
             index = data.openIndex();
+ data.keepStarts(index);
             this.replicas = replicas;
         }
 

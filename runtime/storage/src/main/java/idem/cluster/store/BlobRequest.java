@@ -63,8 +63,12 @@ public sealed interface BlobRequest {
     /** Lists the next page of durable copies, in the order of their hashes. The first is after the empty string. */
     record Survey(String after) implements BlobRequest {}
 
-    /** Deletes runs' checkpoints, and durable copies that have not been written again since they were surveyed. */
-    record Collect(List<Long> endedRuns, List<DurableCopy> orphans) implements BlobRequest {}
+    /**
+     * Deletes runs' checkpoints, and durable copies that have not been written again since they were surveyed.
+     *
+     * @param sparesStarts whether those stay of which {@link ResultNames#startsRun} holds
+     */
+    record Collect(List<Long> endedRuns, List<DurableCopy> orphans, boolean sparesStarts) implements BlobRequest {}
 
     /** Deletes copies of which other disks have enough, unless they have been written or held since they were surveyed. */
     record Trim(List<DurableCopy> surplus) implements BlobRequest {}

@@ -209,7 +209,7 @@ final class DiskService implements RequestHandler {
         }
         for (DurableCopy orphan : collect.orphans()) {
             // A leader that was restored from a backup takes the results of later runs for garbage.
-            if (!names.names(orphan.sha256())) {
+            if (!names.names(orphan.sha256()) && !(collect.sparesStarts() && names.startsRun(orphan.sha256()))) {
                 volume.dropUnlessRewritten(orphan);
             }
         }

@@ -100,7 +100,7 @@ final class LayerRepairer {
             }
         }
         if (!spent.isEmpty()) {
-            var _ = disks.ask(survey.disk(), new BlobRequest.Collect(List.of(), spent), Disks.LONG_TIMEOUT);
+            var _ = disks.ask(survey.disk(), new BlobRequest.Collect(List.of(), spent, true), Disks.LONG_TIMEOUT);
         }
     }
 

@@ -66,6 +66,9 @@ public final class Repairer implements AutoCloseable {
     /** For each blob, the disks that a survey found with it, and that were not on record as its holders. */
     private final Map<String, Set<Integer>> unrecorded = new HashMap<>();
 
+    /** The live disks that a survey has compared with what is wanted. A leader's first surveys begin before that is known. */
+    private final Set<Disk> compared = new HashSet<>();
+
     private final Set<String> beingRepaired = new HashSet<>();
     /** The blobs whose last copy failed, the latest failure last. They take turns behind the others, and so starve none. */
     private final Set<String> failed = new LinkedHashSet<>();
@@ -130,9 +133,11 @@ public final class Repairer implements AutoCloseable {
         Predicate<String> isKept = sha256 -> blobs.contains(sha256) || layers.containsKey(sha256);
         lacking.keySet().retainAll(blobs.hashes());
         unrecorded.keySet().retainAll(blobs.hashes());
+        compared.retainAll(Set.copyOf(disks.directory().live()));
+        surveyed.forEach(survey -> note(survey, blobs));
+        boolean mayLackBytes = mayLackBytes(blobs);
         for (DiskLister.Survey survey : surveyed) {
-            note(survey, blobs);
-            survey.pages().forEach(page -> collect(survey.disk(), page, isKept, wanted));
+            survey.pages().forEach(page -> collect(survey.disk(), page, isKept, wanted, mayLackBytes));
         }
         if (!wanted.disposal().halted()) {
             for (DiskLister.Survey survey : surveyed) {
@@ -169,6 +174,12 @@ public final class Repairer implements AutoCloseable {
                 layers,
                 wanted.fallbackLayers(),
                 sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256));
+    }
+
+    /** Says whether some blob is not known to have a sound copy. A run may then have to start again, as after a restore. */
+    private boolean mayLackBytes(BlobTable blobs) {
+        return (!blobs.hashes().isEmpty() && !compared.containsAll(disks.directory().live()))
+                || shortOfCopies(blobs).anyMatch(blob -> sound(blob).isEmpty());
     }
 
     /** A blob is as well off as its group, unless a survey has missed it. */
@@ -208,6 +219,9 @@ public final class Repairer implements AutoCloseable {
             doubted.addAll(page.doubted());
         }
         catalogue.surveyed(disk, survey.begunNs(), held);
+        if (!survey.wantedBefore().hashes().isEmpty()) {
+            compared.add(survey.disk());
+        }
         Predicate<String> isSound = sha256 -> held.contains(sha256) && !doubted.contains(sha256);
         List.copyOf(lacking.keySet()).stream().filter(isSound).forEach(sha256 -> mark(lacking, sha256, disk, false));
         survey.wantedBefore()
@@ -233,7 +247,7 @@ public final class Repairer implements AutoCloseable {
     }
 
     /** Whoever names a blob holds it first, and a disk deletes none that has been held since it was surveyed. */
-    private void collect(Disk disk, BlobAnswer.Stock stock, Predicate<String> isKept, BlobCatalogue.Wanted wanted) {
+    private void collect(Disk disk, BlobAnswer.Stock stock, Predicate<String> isKept, BlobCatalogue.Wanted wanted, boolean sparesStarts) {
         List<Long> ended = stock.checkpointedRuns().stream()
                 .filter(run -> !wanted.runningRuns().contains(run))
                 .toList();
@@ -244,7 +258,7 @@ public final class Repairer implements AutoCloseable {
                         || disposal.givenUp().contains(copy.sha256()))
                 .toList();
         if (!ended.isEmpty() || !orphans.isEmpty()) {
-            var _ = disks.ask(disk, new BlobRequest.Collect(ended, orphans), Disks.LONG_TIMEOUT);
+            var _ = disks.ask(disk, new BlobRequest.Collect(ended, orphans, sparesStarts), Disks.LONG_TIMEOUT);
         }
     }
 

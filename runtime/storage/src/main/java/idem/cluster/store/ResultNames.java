@@ -16,4 +16,7 @@ public interface ResultNames {
 
     /** Says whether a blob is part of any run that this disk has heard of, even one that the leader has forgotten. */
     boolean names(String sha256);
+
+    /** Says whether a blob is part of the program, initial state or input of a run that this disk has known as running when its node began. */
+    boolean startsRun(String sha256);
 }

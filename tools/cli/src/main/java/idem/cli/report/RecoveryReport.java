@@ -32,10 +32,16 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
             if (!run.missing().isEmpty()) {
                 lines.add("  ! saved, but on none of these disks: " + firstFew(names(run.missing())));
             }
+            if (run.lacksReceipt()) {
+                lines.add("  ! its receipt is on none of these disks");
+            }
+            if (run.canMakeGoodALoss()) {
+                lines.add("  it computes again what is missing");
+            }
             if (!run.disputed().isEmpty()) {
                 lines.add("  ! left out, since the disks give two hashes: " + firstFew(names(run.disputed())));
             }
-            if (run.queued() != null) {
+            if (run.isQueued()) {
                 lines.add("  it was waiting in the queue, and keeps its place");
             } else if (run.listing().wholeStop().isEmpty()) {
                 lines.add("  ! no disk has a whole record of it, so it may have saved more");
@@ -87,12 +93,12 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
                 .put("identity", listing.identity())
                 .put("name", name(listing))
                 .put("phase", phase(listing))
-                .put("queued", run.queued() != null)
+                .put("queued", run.isQueued())
                 .put("whole", run.isWhole())
                 .put("results", listing.results().size() - run.missing().size())
                 .put("unconfirmed", names(listing.unconfirmed()))
                 .put("missing", names(run.missing()))
-                .put("disputed", names(run.disputed()));
+                .put("receipt_missing", run.lacksReceipt()).put("disputed", names(run.disputed()));
     }
 
     private static String name(RunListing run) {

@@ -3,7 +3,7 @@ package idem.cluster.consensus.ratis;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
-import idem.cluster.ledger.QueuedRuns;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.VoterId;
@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * @param unreadable the files that could not be read to their ends
  */
 public record OfflineVoterReader(
-        List<RunListing> runs, QueuedRuns queued, List<Address> nodes, long lastRun, List<String> unreadable) {
+        List<RunListing> runs, RunStarts starts, List<Address> nodes, long lastRun, List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
@@ -75,7 +75,7 @@ public record OfflineVoterReader(
                                 replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
                                 replay.recovered.stream())
                         .flatMap(parts -> parts)),
-                QueuedRuns.in(replay.ledger),
+                RunStarts.in(replay.ledger),
                 Stream.of(
                                 replay.ledger.roster().disks().stream()
                                         .filter(NodeRecord::isAskedInRecovery)
