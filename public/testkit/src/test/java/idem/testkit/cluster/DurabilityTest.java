@@ -3,10 +3,10 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStart;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -197,9 +197,9 @@ class DurabilityTest {
     }
 
     @Test
-    @OpenBug(name = "finished-run-is-not-computed-again", symptom = "the results without a copy")
     void aRunThatTheLedgerHasAsFinishedComputesAgainWhatARestoreTook() {
         var scene = new Scene(Periods.on(2, 5), 5, 1);
+        RunStart inTheBackup = RunStart.of(scene.world.history.ledger().runs().getFirst());
         scene.finish();
         String gone = scene.simulation.client.results.getFirst().sha256();
         erase(scene.world.servers, gone);
@@ -211,7 +211,7 @@ class DurabilityTest {
                 .listing()
                 .withBlobs(blob -> blob.sha256().equals(gone) ? new BlobRef(gone, blob.size(), List.of()) : blob);
 
-        var restored = scene.simulation.client.ask(new Request.Restore(found), Reply.Done.class);
+        var restored = scene.simulation.client.ask(new Request.Restore(found, inTheBackup), Reply.Done.class);
         scene.await("the recovery", 10, restored::isDone);
         scene.pass(60);
 

@@ -1,10 +1,10 @@
 package idem.cluster.index;
 
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.Request;
@@ -357,7 +357,8 @@ public final class ResultIndex implements ResultNames {
         if (update.tombstones() != null) {
             tombstones = tombstones.plus(update.tombstones());
             forgetDeletedRuns();
- spare(starts); }
+            spare(starts);
+        }
         RunListing listing = update.listing();
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (!listing.identity().equals(NO_RUN)) {

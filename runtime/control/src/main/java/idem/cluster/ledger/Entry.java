@@ -76,7 +76,10 @@ public sealed interface Entry {
      * @param start given if the run is to wait in the queue again, or if what has no holder in {@code run} is to be computed again
      */
     @Tag(10)
-    record Restore(@Tag(1) RunListing run, @Tag(2) @Nullable RunState queued, @Tag(3) @Nullable RunStart start) implements Entry {
+    record Restore(
+            @Tag(1) RunListing run,
+            @Tag(2) @Nullable RunState queued,
+            @Tag(3) @Nullable RunStart start) implements Entry {
         public Restore(RunListing run, @Nullable RunStart start) {
             this(run, null, start);
         }
@@ -85,8 +88,11 @@ public sealed interface Entry {
             this(run, null);
         }
 
-        @Nullable RunStart startInAnyFormat() {
-            return queued == null ? start : new RunStart(run.lifecycle().serial(), 0, RunStart.Stage.WAITING, queued, 0);
+        @Nullable
+        RunStart startInAnyFormat() {
+            return queued == null
+                    ? start
+                    : new RunStart(run.lifecycle().serial(), 0, RunStart.Stage.WAITING, queued, 0);
         }
     }
 

@@ -4,7 +4,6 @@ import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Fallback;
-import idem.engine.run.RunState;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
@@ -308,7 +307,7 @@ public record Ledger(
         long number =
                 found.number() != RunListing.NO_NUMBER && run(found.number()).isEmpty() ? found.number() : lastRun + 1;
         Optional<RunRecord> known = runWithIdentity(found.identity()).map(run -> run.with(found.lifecycle()));
-        if (start == null || !start.suits(found.origin())) {
+        if (start == null || found.origin() == null || !start.suits(found.origin())) {
             return with(known.map(run -> run.completedBy(found)).orElseGet(() -> RunRecord.restored(number, found)));
         }
         RunRecord run = known.orElseGet(() ->

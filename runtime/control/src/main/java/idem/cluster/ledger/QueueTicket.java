@@ -15,7 +15,8 @@ public record QueueTicket(
         @Tag(1) boolean queued,
         @Tag(2) int attempt,
         @Tag(3) boolean shared,
-        @Tag(4) long settleMs, @Tag(5) int restarts) {
+        @Tag(4) long settleMs,
+        @Tag(5) int restarts) {
     /** Of a run that was submitted to an idle cluster. */
     public static final QueueTicket ALONE = new QueueTicket(false, 0, false, 0);
 
@@ -47,7 +48,8 @@ public record QueueTicket(
 
     /** Ends this attempt. The next is queued. */
     public QueueTicket requeued() {
-        return new QueueTicket(true, attempt + 1, false, settleMs, restarts); }
+        return new QueueTicket(true, attempt + 1, false, settleMs, restarts);
+    }
 
     /** Does the same for a run that a recovery takes back to its beginning. */
     QueueTicket startedOver() {

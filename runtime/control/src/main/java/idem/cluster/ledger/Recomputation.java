@@ -15,12 +15,12 @@ final class Recomputation {
 
     /** Does as {@link RunRecord#completedBy}, where the blobs to which {@code found} gives no holder are known to be lost. */
     static RunRecord complete(RunRecord known, RunListing found, RunStart start) {
-        
-        Set<String> lost = found.missingBlobs()
-                .map(BlobRef::sha256)
-                .collect(Collectors.toSet());
-        if (known.isTwin() || !start.suits(known.origin()) || (start.isWaiting() && lost.isEmpty())) { return known.completedBy(found); }
-RunRecord bereft = known.withSavedBlobs(
+
+        Set<String> lost = found.missingBlobs().map(BlobRef::sha256).collect(Collectors.toSet());
+        if (known.isTwin() || !start.suits(known.origin()) || (start.isWaiting() && lost.isEmpty())) {
+            return known.completedBy(found);
+        }
+        RunRecord bereft = known.withSavedBlobs(
                 blob -> lost.contains(blob.sha256()) ? new BlobRef(blob.sha256(), blob.size(), List.of()) : blob);
         RunRecord run = bereft.completedBy(found);
         QueueTicket next = known.ticket().startedOver();
@@ -51,7 +51,8 @@ RunRecord bereft = known.withSavedBlobs(
             return next;
         }
         BlobRef again = next.outcome();
-        BlobRef kept = again != null && again.sha256().equals(outcome.sha256()) ? outcome.alsoOn(again.holders()) : outcome;
+        BlobRef kept =
+                again != null && again.sha256().equals(outcome.sha256()) ? outcome.alsoOn(again.holders()) : outcome;
         return next.stoppedAs(RunState.stopped(Phase.FINISHED, next.results(), kept, before.error()));
     }
 

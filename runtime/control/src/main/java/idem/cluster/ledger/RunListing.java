@@ -136,7 +136,9 @@ public record RunListing(
 
     /** Lists the blobs of the confirmed results and of the outcome that have no holder. */
     public Stream<BlobRef> missingBlobs() {
-        return new RunListing(number, identity, null, stop, confirmed, List.of()).blobs().filter(blob -> blob.holders().isEmpty());
+        return new RunListing(number, identity, null, stop, confirmed, List.of())
+                .blobs()
+                .filter(blob -> blob.holders().isEmpty());
     }
 
     /** Lists every blob that it names. */

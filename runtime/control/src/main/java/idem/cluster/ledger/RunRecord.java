@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A run.
@@ -66,8 +65,11 @@ public record RunRecord(
 
     /** Makes a run that waits in the queue again, as {@code start} shows that it did. It has no results yet. */
     static RunRecord queuedAgain(long id, RunListing listing, RunStart start) {
-        var submit = new Entry.Submit(listing.identity(), Objects.requireNonNull(listing.origin()), Objects.requireNonNull(start.state()));
-        return submitted(id, submit, false).with(listing.lifecycle()).with(new QueueTicket(true, start.attempt(), false, 0));
+        var submit = new Entry.Submit(
+                listing.identity(), Objects.requireNonNull(listing.origin()), Objects.requireNonNull(start.state()));
+        return submitted(id, submit, false)
+                .with(listing.lifecycle())
+                .with(new QueueTicket(true, start.attempt(), false, 0));
     }
 
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
@@ -136,7 +138,10 @@ public record RunRecord(
         Map<Boolean, List<SavedResult>> doubtful = state.results().stream()
                 .collect(Collectors.partitioningBy(result -> unconfirmed.contains(result.name())));
         var stop = new RunListing.Stop(
-                isRepeat() ? Phase.FINISHED : state.phase(), state.outcome(), state.error(), state.results().size());
+                isRepeat() ? Phase.FINISHED : state.phase(),
+                state.outcome(),
+                state.error(),
+                state.results().size());
         return new RunListing(
                 id,
                 identity,
@@ -171,7 +176,8 @@ public record RunRecord(
     }
 
     RunRecord after(RunCommand command) {
-        RunState next = namingBuildsIfFailed(Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
+        RunState next = namingBuildsIfFailed(
+                Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
         if (!isTwin()) {
             return with(next);
         }
@@ -255,7 +261,9 @@ public record RunRecord(
             if (stop == null || (!stop.isConfirmed() && !gains)) {
                 return with(completed);
             }
-            if (stop.phase() == Phase.FINISHED && completed.foreseeing(stop.outcome(), stop.why()).lacksBytes()) { return recomputingIn(completed);
+            if (stop.phase() == Phase.FINISHED
+                    && completed.foreseeing(stop.outcome(), stop.why()).lacksBytes()) {
+                return recomputingIn(completed);
             }
         }
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
@@ -270,5 +278,4 @@ public record RunRecord(
                 + origin.build() + ", which may behave otherwise: " + next.error();
         return next.stoppedAs(RunState.stopped(next.phase(), next.results(), next.outcome(), why));
     }
-
 }

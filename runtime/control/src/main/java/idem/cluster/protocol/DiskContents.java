@@ -1,7 +1,7 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;

@@ -1,6 +1,5 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.RunStart;
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.IndexProgress;
@@ -8,6 +7,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;

@@ -1,19 +1,18 @@
 package idem.cluster.recovery;
 
-import java.util.Optional;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunStarts;
-import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,14 +42,10 @@ public final class DiskInventory {
         return tombstones;
     }
 
-    
-
     /** Lists the blobs that some run names, and for which a disk has a file. */
     List<BlobRef> namedIn(DiskContents disk) {
         Map<String, BlobRef> named = new LinkedHashMap<>();
-        Stream.concat(
-                        runs.stream().flatMap(RunListing::blobs),
-                        starts.blobs())
+        Stream.concat(runs.stream().flatMap(RunListing::blobs), starts.blobs())
                 .filter(blob -> disk.copies().contains(blob.sha256()))
                 .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
         return List.copyOf(named.values());
@@ -75,8 +70,10 @@ public final class DiskInventory {
         return Optional.ofNullable(starts.byIdentity().get(run.identity()))
                 .filter(start -> start.suits(run.origin()))
                 .map(start -> start.withBlobs(this::locate))
-                .filter(start -> start.blobs().stream().noneMatch(blob -> blob.holders().isEmpty()))
-                .map(start -> run.stop() != null || (start.attempt() == 0 && !run.results().isEmpty())
+                .filter(start ->
+                        start.blobs().stream().noneMatch(blob -> blob.holders().isEmpty()))
+                .map(start -> run.stop() != null
+                                || (start.attempt() == 0 && !run.results().isEmpty())
                         ? start.noLongerWaiting()
                         : start)
                 .orElse(null);

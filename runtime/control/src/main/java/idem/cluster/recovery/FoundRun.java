@@ -1,10 +1,9 @@
 package idem.cluster.recovery;
 
-import idem.engine.run.Phase;
-import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStart;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.RunState;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.List;
@@ -30,17 +29,20 @@ public record FoundRun(
 
     /** Says whether it has finished, and no copy of its outcome was found, which holds its receipt. */
     public boolean lacksReceipt() {
-        return listing.withResults(List.of(), List.of()).missingBlobs().findAny().isPresent();
+        return listing.withResults(List.of(), List.of())
+                .missingBlobs()
+                .findAny()
+                .isPresent();
     }
 
     /** Says whether it has finished, and can compute again what was not found. */
     public boolean canMakeGoodALoss() {
         return start != null
-                && listing.wholeStop().filter(stop -> stop.phase() == Phase.FINISHED).isPresent()
+                && listing.wholeStop()
+                        .filter(stop -> stop.phase() == Phase.FINISHED)
+                        .isPresent()
                 && listing.missingBlobs().findAny().isPresent();
     }
-
-
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
@@ -57,7 +59,8 @@ public record FoundRun(
                 kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
-                        .toList(), start);
+                        .toList(),
+                start);
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found, with its receipt. */

@@ -1,11 +1,9 @@
 package idem.cluster.recovery;
 
-import idem.engine.ports.BlobRef;
-import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStart;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
@@ -17,7 +15,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Transport;
-import idem.engine.run.RunState;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -204,7 +202,8 @@ public final class Recovery implements AutoCloseable {
         Set<String> lost = (needsNewGroup() ? found : survivors).missingHashes();
         for (FoundRun run : found.runs()) {
             // What a working group saves while the disks are being read may seem to have no copy, but not twice.
-            boolean runs = run.isQueued() || run.listing().missingBlobs().map(BlobRef::sha256).anyMatch(lost::contains);
+            boolean runs = run.isQueued()
+                    || run.listing().missingBlobs().map(BlobRef::sha256).anyMatch(lost::contains);
             restore(nodes, run.listing(), runs ? run.start() : null);
 
             announceDisputed(nodes, found.nodes(), run);

@@ -1,6 +1,5 @@
 package idem.cluster.recovery;
 
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -53,7 +52,7 @@ public record Survivors(
         Map<Address, ClusterGeneration> generations = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
-        
+
         List<String> unreadable = new ArrayList<>();
         Map<Address, Reply.Inventory> inventories = new LinkedHashMap<>();
         Set<Address> named = new LinkedHashSet<>(first);
@@ -79,8 +78,7 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(
-                generations, silent, findings.runs(),  findings.tombstones(), lastRun, unreadable);
+        return new Survivors(generations, silent, findings.runs(), findings.tombstones(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -125,7 +123,8 @@ public record Survivors(
     Survivors withDamageOf(Survivors earlier) {
         return new Survivors(
                 generations,
-                silent, runs,
+                silent,
+                runs,
                 tombstones,
                 lastRun,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
@@ -135,7 +134,10 @@ public record Survivors(
 
     /** Returns the hashes of the saved results' chunks, and of the outcomes, of which no copy was found. */
     Set<String> missingHashes() {
-        return runs.stream().flatMap(run -> run.listing().missingBlobs()).map(BlobRef::sha256).collect(Collectors.toSet());
+        return runs.stream()
+                .flatMap(run -> run.listing().missingBlobs())
+                .map(BlobRef::sha256)
+                .collect(Collectors.toSet());
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {

@@ -1,12 +1,12 @@
 package idem.cluster.ledger;
 
-import idem.engine.run.SavedResult;
-import idem.engine.run.Phase;
-import idem.engine.run.RunState;
-import idem.engine.ports.BlobRef;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import idem.engine.run.SavedResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

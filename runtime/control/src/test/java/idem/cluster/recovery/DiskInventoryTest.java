@@ -1,6 +1,5 @@
 package idem.cluster.recovery;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
@@ -10,11 +9,11 @@ import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.QueueTicket;
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.transport.RunSerial;
@@ -24,6 +23,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +33,12 @@ class DiskInventoryTest {
     private static final RunListing.Stop CANCELLED = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
     private static final RunState SUBMITTED = RunState.submitted(new BlobRef("plan", 1, List.of(9)), List.of(), 1)
             .withInput(List.of(new BlobRef("input", 1, List.of(9))));
-    private static final Ledger QUEUE = Ledger.EMPTY
+    private static final RunCommand PLACE =
+            new RunCommand.Reassign(1, List.of(new RunCommand.Move(0, 1, RunCommand.Cause.PLACEMENT)));
+    private static final Ledger BUSY = Ledger.EMPTY
             .apply(new Entry.Submit("running", Origin.UNKNOWN, SUBMITTED))
-            .apply(new Entry.Submit("queued", Origin.UNKNOWN, SUBMITTED));
+            .apply(new Entry.Advance(1, PLACE));
+    private static final Ledger QUEUE = BUSY.apply(new Entry.Submit("queued", Origin.UNKNOWN, SUBMITTED));
 
     private final DiskInventory findings = new DiskInventory();
 
@@ -116,7 +119,7 @@ class DiskInventoryTest {
     @Test
     void itCanStillBeWiredAnew() {
         RunState state = SUBMITTED.withWiringInput(List.of(new BlobRef("files", 1, List.of(9))));
-        addVoter(0, acceptedBy(1).apply(new Entry.Submit("queued", Origin.UNKNOWN, state)), "plan", "input", "files");
+        addVoter(0, BUSY.apply(new Entry.Submit("queued", Origin.UNKNOWN, state)), "plan", "input", "files");
 
         assertThat(queued()).flatMap(RunState::wiringInput).containsExactly(new BlobRef("files", 1, List.of(0)));
     }
@@ -140,6 +143,33 @@ class DiskInventoryTest {
 
         assertThat(restored.origin().build()).isEqualTo("new");
         assertThat(restored.isRunning()).isFalse();
+    }
+
+    @Test
+    void aRunThatWasAdmittedButNeverPlacedWaitsAgain() {
+        addVoter(0, QUEUE.apply(reissue(QueueTicket.QUEUED, QueueTicket.ALONE)), "plan", "input");
+
+        assertThat(queued()).hasSize(1);
+    }
+
+    @Test
+    void aRunThatHadGoneBackToTheQueueWaitsAgainWithItsResultsThoughAnOlderLogHasItRunning() {
+        Ledger running =
+                QUEUE.apply(reissue(QueueTicket.QUEUED, QueueTicket.ALONE)).apply(new Entry.Advance(2, PLACE));
+        Ledger sentBack = running.apply(
+                        new Entry.Advance(2, new RunCommand.Save(0, 2, List.of(result("saved", "1")), List.of())))
+                .apply(reissue(QueueTicket.ALONE, QueueTicket.ALONE.requeued()));
+        addVoter(0, sentBack, "plan", "input", "1");
+        addVoter(1, running);
+
+        FoundRun found = findings.runs().getLast();
+        RunRecord restored = Ledger.EMPTY
+                .apply(new Entry.Restore(found.listing(), found.start()))
+                .run(2)
+                .orElseThrow();
+
+        assertThat(restored.isQueued()).isTrue();
+        assertThat(restored.state().results()).containsExactly(result("saved", "1", 0));
     }
 
     @Test
@@ -187,6 +217,10 @@ class DiskInventoryTest {
         assertThat(onDisk.exceeds(recovered.runs().getFirst())).isFalse();
     }
 
+    private static Entry reissue(QueueTicket from, QueueTicket to) {
+        return new Entry.Reissue(List.of(new QueueTicket.Change(2, from, to)));
+    }
+
     private static Ledger acceptedBy(long leadersDraw) {
         return Ledger.EMPTY.apply(new Entry.Submit("run", Origin.UNKNOWN, SUBMITTED, leadersDraw));
     }
@@ -201,7 +235,9 @@ class DiskInventoryTest {
     }
 
     private Stream<RunState> queued() {
-        return findings.runs().stream().filter(FoundRun::isQueued).map(run -> Objects.requireNonNull(run.start()).state());
+        return findings.runs().stream()
+                .filter(FoundRun::isQueued)
+                .map(run -> Objects.requireNonNull(run.start()).state());
     }
 
     /** A log is not believed about a run's end, which may never have been committed. */

@@ -4,9 +4,12 @@ import static idem.cluster.store.Shelves.bytes;
 import static idem.cluster.store.Shelves.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.RunStart;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -362,6 +365,29 @@ class RepairerTest {
                 eventually(() -> shelves.disksWith(later).isEmpty());
                 assertThat(shelves.disksWith(forgotten)).containsExactly(0);
                 assertThat(shelves.disksWith(result)).containsExactly(0);
+            }
+        }
+    }
+
+    @Test
+    void whatARestoredRunStartsFromIsKeptWhileAResultHasNoCopy() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(1))) {
+            BlobRef plan = shelves.store(0).forRun(1).putDurable(bytes(1)).get();
+            var start =
+                    new RunStart(RunSerial.NONE, 0, RunStart.Stage.BEGUN, RunState.submitted(plan, List.of(), 1), 0);
+            shelves.indexes.get(0).spare(new RunStarts(Map.of("run", start)));
+            var lost = new BlobRef(Sha256.of(bytes(2)), 2, List.of(0));
+            shelves.named.put(lost.sha256(), lost);
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
+                for (int size = 3; size < 6; size++) {
+                    BlobRef orphan =
+                            shelves.store(0).forRun(1).putDurable(bytes(size)).get();
+                    eventually(() -> shelves.disksWith(orphan).isEmpty());
+                }
+                assertThat(shelves.disksWith(plan)).containsExactly(0);
+
+                shelves.store(0).forRun(1).putDurable(bytes(2)).get();
+                eventually(() -> shelves.disksWith(plan).isEmpty());
             }
         }
     }

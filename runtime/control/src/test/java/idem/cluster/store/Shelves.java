@@ -46,6 +46,7 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     final Set<Long> running = ConcurrentHashMap.newKeySet();
     final Map<String, BlobRef> named = new ConcurrentHashMap<>();
     final Map<Integer, Long> capacities = new ConcurrentHashMap<>();
+    final Map<Integer, ResultIndex> indexes = new HashMap<>();
     volatile Disposal disposal = Disposal.USUAL;
     volatile int cores = 1;
     final Transport client;
@@ -93,11 +94,12 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     void start(int id, Duration betweenLayerScrubs) throws IOException {
         starts.merge(id, 1, Integer::sum);
         transports.put(id, Transport.listen(config, disks.get(id).address(), 1, true));
+        indexes.put(id, new ResultIndex(folderOf(id).resolve("index")));
         stores.put(
                 id,
                 new BlobStore(
                         limited(id, new BlobFolder(folderOf(id), System::nanoTime)),
-                        new ResultIndex(folderOf(id).resolve("index")),
+                        indexes.get(id),
                         id,
                         transports.get(id),
                         new Disks(transports.get(id), this, loop),

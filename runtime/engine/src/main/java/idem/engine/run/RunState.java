@@ -128,7 +128,10 @@ public record RunState(
 
     /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
     public RunState asSubmitted(UnaryOperator<BlobRef> change) {
-        return submitted(change.apply(plan), packs.stream().map(change).toList(), execution.shards().size())
+        return submitted(
+                        change.apply(plan),
+                        packs.stream().map(change).toList(),
+                        execution.shards().size())
                 .along(line)
                 .withInput(input.stream().map(change).toList())
                 .withWiringInput(wiringInput.stream().map(change).toList());
@@ -144,12 +147,24 @@ public record RunState(
     /** Notes how a running run has already finished once. */
     public RunState foreseeing(@Nullable BlobRef finalOutcome, String trouble) {
         return new RunState(
-                phase, plan, packs, line, execution, results, trace, finalOutcome, trouble, openChunks, input, wiringInput);
+                phase,
+                plan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                finalOutcome,
+                trouble,
+                openChunks,
+                input,
+                wiringInput);
     }
 
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
     public boolean lacksBytes() {
-        return (outcome != null && outcome.holders().isEmpty()) || results.stream().anyMatch(SavedResult::isMissing);
+        return (outcome != null && outcome.holders().isEmpty())
+                || results.stream().anyMatch(SavedResult::isMissing);
     }
 
     public RunState withResults(List<SavedResult> nextResults) {

@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.consensus.ratis.SealedFile;
@@ -8,6 +7,7 @@ import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.input.ChunkCache;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.BadSetupException;
@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -179,7 +180,10 @@ final class DataFolder implements AutoCloseable {
         try {
             file.keep(starts, index);
         } catch (IOException e) {
-            LOG.warn("if {} is from a backup, its runs may be unable to compute lost results again: {}", root, e.toString());
+            LOG.warn(
+                    "if {} is from a backup, its runs may be unable to compute lost results again: {}",
+                    root,
+                    e.toString());
         }
     }
 
@@ -222,7 +226,10 @@ final class DataFolder implements AutoCloseable {
         VoterFolders.giveUpReserve(control());
         ResultIndex index = openIndex();
         List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(control());
-        for (OfflineVoterReader replica : replicas) { index.keep(replica.runs()); index.keepLastRun(replica.lastRun()); }
+        for (OfflineVoterReader replica : replicas) {
+            index.keep(replica.runs());
+            index.keepLastRun(replica.lastRun());
+        }
         var starts = new StartsFile(root);
         starts.keep(starts.readWith(replicas), index);
         if (Files.exists(control())) {

@@ -2,7 +2,6 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
-import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;

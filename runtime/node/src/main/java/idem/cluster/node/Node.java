@@ -361,7 +361,7 @@ public final class Node implements AutoCloseable {
 
         RealMachine(VoterDisk replicas) throws IOException {
             index = data.openIndex();
- data.keepStarts(index);
+            data.keepStarts(index);
             this.replicas = replicas;
         }
 

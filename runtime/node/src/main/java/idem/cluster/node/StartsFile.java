@@ -1,10 +1,10 @@
 package idem.cluster.node;
 
-import idem.cluster.store.DurableFiles;
-import idem.cluster.index.ResultIndex;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
+import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunStarts;
+import idem.cluster.store.DurableFiles;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +28,8 @@ record StartsFile(Path root) {
         var blobs = new DurableFiles(DataFolder.blobsIn(root));
         RunStarts useful = known.only((identity, start) -> !index.isDeleted(identity, start.serial())
                 && (!index.knowsEndOf(identity)
-                        || (start.state() != null && blobs.mayHave(start.state().plan().sha256()))));
+                        || (start.state() != null
+                                && blobs.mayHave(start.state().plan().sha256()))));
         if (useful.equals(RunStarts.NONE) && MirroredFile.exists(file())) {
             MirroredFile.delete(file());
         } else if (!useful.equals(readWith(List.of()))) {

@@ -38,11 +38,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries of real nodes whose control group is beyond what docs/failures.md says that it survives. */
 @Execution(ExecutionMode.CONCURRENT)
 class LostGroupTest {
-    private static final Map<String, String> SQUARES = Map.of("square-1", "1", "square-2", "4", "square-3", "9");
+    static final Map<String, String> SQUARES = Map.of("square-1", "1", "square-2", "4", "square-3", "9");
 
     @TempDir
     Path root;
@@ -121,8 +123,9 @@ class LostGroupTest {
         }
     }
 
-    @Test
-    void aQueuedRunKeepsItsNumberAndGetsItsTurn() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueuedRunKeepsItsNumberAndGetsItsTurn(boolean afterAnInterruptedRecovery) throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             while (!isQueueLong(cluster.client.status().runs())) {
                 var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
@@ -132,13 +135,24 @@ class LostGroupTest {
             cluster.start(cluster.addresses().subList(1, 2));
             InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
 
+            if (afterAnInterruptedRecovery) {
+                var step = new Request.EnterGeneration(ClusterGeneration.FIRST.next());
+                for (Address node : cluster.addresses().subList(1, 3)) {
+                    take(step, cluster, node);
+                }
+                InProcessCluster.await(() -> cluster.addresses().subList(1, 3).stream()
+                        .allMatch(node -> Files.exists(cluster.data(node).resolve("era"))));
+            }
+
             List<RunStatus> runs = recover(cluster).status().runs();
             runs.stream()
                     .filter(run -> run.phase() == Phase.RUNNING && run.id() != queued)
                     .forEach(run -> cluster.client.cancel(run.id()));
 
             assertThat(runs.getFirst().phase()).isEqualTo(Phase.FAILED);
-            assertThat(cluster.client.await(queued, _ -> {}, _ -> {}).error()).isEmpty();
+            assertThat(cluster.client.await(queued, _ -> {}, _ -> {}))
+                    .extracting(RunStatus::phase, RunStatus::error)
+                    .containsExactly(Phase.FINISHED, "");
             assertThat(fetchAll(cluster, queued)).isEqualTo(SQUARES);
         }
     }
@@ -221,15 +235,8 @@ class LostGroupTest {
             RunStatus run = finish(cluster);
             Address node = cluster.addresses().getFirst();
             ClusterGeneration generation = ClusterGeneration.FIRST.next();
-            try (Transport transport = Transport.client(cluster.config)) {
-                Calls calls = new Calls(transport);
-                for (Request step :
-                        List.of(new Request.EnterGeneration(generation), new Request.FoundGroup(generation))) {
-                    InProcessCluster.await(() -> calls.send(node, step, Duration.ofSeconds(1))
-                            .handle((reply, _) -> reply != null && !(reply instanceof Reply.NotYet))
-                            .join());
-                }
-            }
+            take(new Request.EnterGeneration(generation), cluster, node);
+            take(new Request.FoundGroup(generation), cluster, node);
             InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
                     && why.contains("idem cluster recover"));
 
@@ -260,13 +267,23 @@ class LostGroupTest {
         }
     }
 
+    /** Has a node take one step of a recovery. */
+    private static void take(Request step, InProcessCluster cluster, Address node) throws IOException {
+        try (Transport transport = Transport.client(cluster.config)) {
+            Calls calls = new Calls(transport);
+            InProcessCluster.await(() -> calls.send(node, step, Duration.ofSeconds(1))
+                    .handle((reply, _) -> reply != null && !(reply instanceof Reply.NotYet))
+                    .join());
+        }
+    }
+
     /** The leader may at any moment admit as many runs as are running, and one more must still be left waiting then. */
     private static boolean isQueueLong(List<RunStatus> runs) {
         long queued = runs.stream().filter(RunStatus::isQueued).count();
         return queued >= 4 + 2 * (runs.size() - queued);
     }
 
-    private static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
+    static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
         try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
             return recovery.carryOut(0);
         }
@@ -276,7 +293,7 @@ class LostGroupTest {
         return cluster.client.await(RunsTest.submit(cluster, Squares.class), _ -> {}, _ -> {});
     }
 
-    private static Map<String, String> fetchAll(InProcessCluster cluster, long run) {
+    static Map<String, String> fetchAll(InProcessCluster cluster, long run) {
         return cluster.client.results(run).stream()
                 .collect(Collectors.toMap(
                         SavedResult::name, result -> new String(cluster.client.fetch(result), StandardCharsets.UTF_8)));

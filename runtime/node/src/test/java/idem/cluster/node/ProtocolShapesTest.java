@@ -28,7 +28,8 @@ class ProtocolShapesTest {
     private static final String LIST = "protocol-" + Protocol.VERSION + ".txt";
 
     /** The sources whose codecs write only to the node's own disk or processes. */
-    private static final Pattern LOCAL = Pattern.compile(".*/(DataFolder|Rewirer|VoterFolders|ratis/\\w+File)\\.java");
+    private static final Pattern LOCAL =
+            Pattern.compile(".*/(DataFolder|StartsFile|Rewirer|VoterFolders|ratis/\\w+File)\\.java");
 
     private static final Pattern DRAWING = Pattern.compile("(?s)<pre>(.*?)</pre>");
 

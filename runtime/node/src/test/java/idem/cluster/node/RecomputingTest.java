@@ -2,6 +2,15 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Address;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +79,7 @@ class RecomputingTest {
             assertThat(again.phase()).isEqualTo(Phase.FINISHED);
             assertThat(again.requeues()).isZero();
             assertThat(LostGroupTest.fetchAll(cluster, run)).isEqualTo(LostGroupTest.SQUARES);
-            assertThat(cluster.client.outcome(again)).isEqualTo(outcome);
+            assertThat(cluster.client.outcome(again)).usingRecursiveComparison().isEqualTo(outcome);
         }
     }
 

@@ -178,7 +178,8 @@ public final class Repairer implements AutoCloseable {
 
     /** Says whether some blob is not known to have a sound copy. A run may then have to start again, as after a restore. */
     private boolean mayLackBytes(BlobTable blobs) {
-        return (!blobs.hashes().isEmpty() && !compared.containsAll(disks.directory().live()))
+        return (!blobs.hashes().isEmpty()
+                        && !compared.containsAll(disks.directory().live()))
                 || shortOfCopies(blobs).anyMatch(blob -> sound(blob).isEmpty());
     }
 
@@ -247,7 +248,12 @@ public final class Repairer implements AutoCloseable {
     }
 
     /** Whoever names a blob holds it first, and a disk deletes none that has been held since it was surveyed. */
-    private void collect(Disk disk, BlobAnswer.Stock stock, Predicate<String> isKept, BlobCatalogue.Wanted wanted, boolean sparesStarts) {
+    private void collect(
+            Disk disk,
+            BlobAnswer.Stock stock,
+            Predicate<String> isKept,
+            BlobCatalogue.Wanted wanted,
+            boolean sparesStarts) {
         List<Long> ended = stock.checkpointedRuns().stream()
                 .filter(run -> !wanted.runningRuns().contains(run))
                 .toList();

@@ -98,7 +98,8 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
                 .put("results", listing.results().size() - run.missing().size())
                 .put("unconfirmed", names(listing.unconfirmed()))
                 .put("missing", names(run.missing()))
-                .put("receipt_missing", run.lacksReceipt()).put("disputed", names(run.disputed()));
+                .put("receipt_missing", run.lacksReceipt())
+                .put("disputed", names(run.disputed()));
     }
 
     private static String name(RunListing run) {
