@@ -9,6 +9,6 @@
 **Fix.** If the run had finished, and some of its results or its outcome have no copy, the ledger takes the names and hashes but not the end. The run goes on, and a result that it publishes again is compared with its hash and takes the new holders.
 `RunRecord.recomputing` notes that the end is known, so the disk that knows it is not ahead, and neither reads nor drains are refused meanwhile. A run that was cancelled or had failed still stops, since nobody wants it to go on.
 
-**What is left.** A result that the run had published before its restored checkpoint is not computed again.
+That left out [the results from before the restored checkpoint](result-before-the-checkpoint-is-not-recomputed.md).
 
 **Test.** `TrueRecoveryTest.aRunIsLeftToComputeTheResultsOfWhichNoCopyIsLeft`, and `DurabilityTest.aRestoredRunComputesAgainTheResultsOfWhichOnlyTheHashesAreLeft`, which follows such a run to its end.

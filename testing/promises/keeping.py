@@ -123,13 +123,17 @@ class Keeping:
                 self.lab.replace_disk(node)
             self.fetch_everything(f"only nodes {staying} were left")
 
-    def restored_in_part(self: Any, minutes: float) -> None:
+    def restored_beside_a_voter(self: Any, minutes: float) -> None:
+        """As `restored_in_part`, where the disk that survives is a voter's, whose log has the run as finished."""
+        self.restored_in_part(minutes, voter_survives=True)
+
+    def restored_in_part(self: Any, minutes: float, voter_survives: bool = False) -> None:
         """All disks go back to the middle of a run that has since finished, but for one that holds few of its results."""
         self.clients.stop.set()
         for thread in self.clients.threads:
             thread.join(120)
         job, voters = self.clients.any_job(), self.voters()
-        survivor = next(node for node in self.members if node not in voters)
+        survivor = next(node for node in self.members if (node in voters) == voter_survives)
         run = self.clients.submit(job, "--detach")["json"]["identity"]
         time.sleep(2)
         self.lab.kill(*self.members)
