@@ -1,12 +1,12 @@
 package idem.cluster.ledger;
 
-import java.util.Objects;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
 import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,11 @@ public record RunStart(
 
     /** Says whether there is a state, and a run with this origin can use it. */
     public boolean suits(@Nullable Origin origin) {
-        return state != null && Objects.requireNonNullElse(origin, Origin.UNKNOWN).earlierBuilds().size() == earlierBuilds;
+        return state != null
+                && Objects.requireNonNullElse(origin, Origin.UNKNOWN)
+                                .earlierBuilds()
+                                .size()
+                        == earlierBuilds;
     }
 
     public List<BlobRef> blobs() {

@@ -38,7 +38,8 @@ class DiskInventoryTest {
     private static final Ledger BUSY = Ledger.EMPTY
             .apply(new Entry.Submit("running", Origin.UNKNOWN, SUBMITTED))
             .apply(new Entry.Advance(1, PLACE));
-    private static final Ledger QUEUE = BUSY.apply(new Entry.Submit("queued", Origin.UNKNOWN, SUBMITTED));
+    private static final Ledger QUEUE =
+            BUSY.apply(new Entry.Submit("queued", Origin.UNKNOWN.submittedBy("someone"), SUBMITTED));
 
     private final DiskInventory findings = new DiskInventory();
 
