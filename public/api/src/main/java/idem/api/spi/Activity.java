@@ -70,4 +70,9 @@ public abstract class Activity {
      * groups}. It is all null at first, the rewrites fill it, and it is part of the object's state.
      */
     public abstract @Nullable Object[] statics(int groups);
+
+    /** Says whether that array is known to exist already. Only loops in vectors ask, and they stay scalar unless it is. */
+    public boolean hasStatics() {
+        return false;
+    }
 }

@@ -52,4 +52,9 @@ public class TaskActivity extends Activity {
         }
         return statics;
     }
+
+    @Override
+    public final boolean hasStatics() {
+        return statics != null;
+    }
 }

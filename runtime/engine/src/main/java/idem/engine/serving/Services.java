@@ -197,6 +197,11 @@ public final class Services extends Activity {
         return object.statics;
     }
 
+    @Override
+    public boolean hasStatics() {
+        return running().statics != null;
+    }
+
     /** Suspends the running object until {@code future} has a value. */
     public void await(Cell future) {
         ContinuationContext.current().suspend();

@@ -3,6 +3,7 @@ package idem.engine.frames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,13 @@ import java.util.regex.Pattern;
 final class RandomLoops {
     static final String CLASS = "programs.Loops";
 
+    /** Seeds from here on also draw from {@code guards.txt}. The lower ones keep the loops that tests were written for. */
+    static final long FIRST_SEED_WITH_GUARDS = 1_000_000;
+
     private static final int DEPTH = 5;
     private static final Pattern RULE = Pattern.compile("<([a-z]+)>");
-    private static final Map<String, List<String>> GRAMMAR = readGrammar();
+    private static final Map<String, List<String>> GRAMMAR = readGrammar("loops.txt");
+    private static final Map<String, List<String>> WITH_GUARDS = readGrammar("loops.txt", "guards.txt");
 
     private static final String PROGRAM = """
             package programs;
@@ -59,6 +64,9 @@ final class RandomLoops {
                 double[] table = {0, 0.1, 0.2, 0.45, 0.5, 0.8, 0.95, 1};
                 double[][] grid = {table, {1, 2, 3, 4}};
                 Point[] points = {new Point(2), new Point(-0.5)};
+                Point[] spots = {null, points[0], points[1], null};
+                double[][] rows;
+                Object[] things;
                 java.util.SplittableRandom random = new java.util.SplittableRandom(1);
                 java.util.Random classic = new java.util.Random(2);
                 Generator own = new Generator(3), twin;
@@ -85,7 +93,25 @@ final class RandomLoops {
                     }
                     return low;
                 }
-                void begin(long a) { twin = a %% 5 == 0 ? own : new Generator(a); }
+                static double ifPresent(double[] row, int index) { return row == null ? 1 : row[index]; }
+                static double ifInside(double[] row, int index) {
+                    return row != null && index >= 0 && index < row.length ? row[index] : 1;
+                }
+                static double ofAnyType(Object row, int index) {
+                    return row instanceof double[] reals ? reals[index] : row instanceof int[] ints ? ints[index] : 1;
+                }
+                static double sumIfPresent(double[] row, double factor) {
+                    double sum = 0;
+                    if (row != null) for (int j = 0; j < 3; j++) sum = sum * factor + row[j];
+                    return sum;
+                }
+                static int quotient(int dividend, int divisor) { return divisor == 0 ? 1 : dividend / divisor; }
+                static long quotient(long dividend, int divisor) { return divisor == 0 ? 1 : dividend / divisor; }
+                void begin(long a, double[] ds, int[] is) {
+                    twin = a %% 5 == 0 ? own : new Generator(a);
+                    rows = new double[][] {null, ds, table, {}};
+                    things = new Object[] {is, ds, null, own};
+                }
                 double[] end(double sum, double second, float single, int count, long state, int i, RuntimeException thrown) {
                     long drawn = state ^ random.nextLong() ^ classic.nextLong() ^ own.state ^ twin.state * 3;
                     int ending = thrown == null ? 0 : thrown.getClass().getName().length();
@@ -101,7 +127,7 @@ final class RandomLoops {
                 public double[] loop%d(double[] ds, double[] es, long[] ls, int[] is, float[] fs, byte[] bs, short[] ss,
                         char[] cs, boolean[] zs, int i, int to, double sum, double x, double y, long a, int k) {
                     double second = 0; float single = 0; int count = 0; long state = a; RuntimeException thrown = null;
-                    begin(a);
+                    begin(a, ds, is);
                     try {
                         %s
                     } catch (RuntimeException e) { thrown = e; }
@@ -110,10 +136,12 @@ final class RandomLoops {
             """;
 
     private final Random random;
+    private final Map<String, List<String>> grammar;
     private int names;
 
     private RandomLoops(long seed) {
         random = new Random(new SplittableRandom(seed).nextLong());
+        grammar = seed < FIRST_SEED_WITH_GUARDS ? GRAMMAR : WITH_GUARDS;
     }
 
     /** Only the check turns {@code Math} into {@code StrictMath}, so that is done here for plain Java too. */
@@ -132,7 +160,7 @@ final class RandomLoops {
     }
 
     private String expand(String rule, int depth) {
-        List<String> forms = Objects.requireNonNull(GRAMMAR.get(rule), rule);
+        List<String> forms = Objects.requireNonNull(grammar.get(rule), rule);
         List<String> leaves =
                 forms.stream().filter(form -> form.startsWith(".")).toList();
         List<String> allowed = depth > 0 || leaves.isEmpty() ? forms : leaves;
@@ -141,15 +169,18 @@ final class RandomLoops {
                 .replaceAll(part -> Matcher.quoteReplacement(expand(part.group(1), depth - 1)));
     }
 
-    private static Map<String, List<String>> readGrammar() {
+    private static Map<String, List<String>> readGrammar(String... files) {
         Map<String, List<String>> grammar = new HashMap<>();
-        try (var in = Objects.requireNonNull(RandomLoops.class.getResourceAsStream("loops.txt"))) {
-            for (String rule : new String(in.readAllBytes(), StandardCharsets.UTF_8).split("\n\n", -1)) {
-                List<String> lines = rule.lines().map(String::strip).toList();
-                grammar.put(lines.getFirst(), lines.subList(1, lines.size()));
+        for (String file : files) {
+            try (var in = Objects.requireNonNull(RandomLoops.class.getResourceAsStream(file))) {
+                for (String rule : new String(in.readAllBytes(), StandardCharsets.UTF_8).split("\n\n", -1)) {
+                    List<String> lines = rule.lines().map(String::strip).toList();
+                    grammar.computeIfAbsent(lines.getFirst(), _ -> new ArrayList<>())
+                            .addAll(lines.subList(1, lines.size()));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
         return grammar;
     }

@@ -41,6 +41,19 @@ class VectorizedLoopsTest {
                 .isGreaterThan(340);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEST, AVX2})
+    void soDoThoseThatGuardWhatTheyUse(String width) throws Exception {
+        assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_WITH_GUARDS, "200")))
+                .as("loops that ran in vectors")
+                .isGreaterThan(80);
+    }
+
+    @Test
+    void aKernelCopiesNoStaticStateThatTheLoopDoesNotUse() throws Exception {
+        assertThat(run(WIDEST, StaticsInLoops.class)).isEqualTo("done");
+    }
+
     /** A kernel's scalar stages are bytecode, which C2 may get wrong as it does a program's. */
     @Test
     void soDoThoseWhoseKernelsC2HasCompiled(@TempDir Path folder) throws Exception {

@@ -33,6 +33,22 @@ public final class StaticField {
         this.copier = copier;
     }
 
+    /** {@return whether reading a static field would give the running object a new copy} Asking changes nothing. */
+    public static boolean isYetToCopy(@Nullable StaticField field) {
+        if (field == null) {
+            return false;
+        }
+        Place place = field.places[0];
+        Activity activity = Activity.currentOrNull();
+        return place != null
+                && (activity == null || !activity.hasStatics() || activity.statics(field.groups)[place.group] == null);
+    }
+
+    /** {@return what {@link #read} would, or the original where that would be a new copy} The caller must then not change it. */
+    public static @Nullable Object peek(@Nullable Object real, @Nullable StaticField field) {
+        return isYetToCopy(field) ? real : read(real, field);
+    }
+
     /** {@return the running object's value, given the one that the real field holds} */
     public static @Nullable Object read(@Nullable Object real, @Nullable StaticField field) {
         return field == null ? real : field.read(0, real);

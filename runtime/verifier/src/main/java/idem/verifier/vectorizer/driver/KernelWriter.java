@@ -5,6 +5,7 @@ import static org.objectweb.asm.Type.LONG_TYPE;
 import static org.objectweb.asm.Type.getMethodDescriptor;
 import static org.objectweb.asm.Type.getType;
 
+import idem.verifier.runtime.StaticField;
 import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.LoopBody;
@@ -21,6 +22,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -30,7 +32,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * Writes {@code int run(Workspace workspace, the loop's local variables...)}:
  *
  * <pre>
- * compute the invariants, and return 0 if one of them stops the loop or its limits are too low;
+ * compute the invariants, and return 0 if one of them stops the loop or is unfit for use, or the limits are too low;
  * do { run each stage for a block; commit the iterations that all of them ran; } while (none stopped, and more are allowed);
  * write back the fields, put the local variables into the words, and return the number of iterations;
  * </pre>
@@ -93,6 +95,7 @@ public final class KernelWriter {
     private void write() {
         Label declined = code.newLabel();
         computeInvariants(declined);
+        requireArrays(declined);
         for (Node variable : variables()) {
             values.load(homeOf(variable));
             values.store(variable);
@@ -116,10 +119,49 @@ public final class KernelWriter {
                     values.store(node);
                 }
                 case STOP -> values.jumpIf(true, node.operand(0), declined);
+                case OWN_STATIC -> {
+                    if (leadsToAChange(node)) {
+                        requireCopy(node, declined);
+                    }
+                    values.compute(node);
+                }
                 case LIMIT -> {}
                 default -> values.compute(node);
             }
         }
+    }
+
+    /** {@return whether the loop needs a node to find an array or an object that it changes} */
+    private boolean leadsToAChange(Node node) {
+        List<Node> changed = Stream.concat(
+                        body.where(Node::isStore).stream(), variables().stream().map(KernelWriter::homeOf))
+                .filter(place -> !place.is(Operation.LOCAL))
+                .map(place -> place.operand(0))
+                .toList();
+        return LoopBody.of(changed).nodes().contains(node);
+    }
+
+    /** A kernel must neither change what the initializers left, nor make a copy that the loop might never have made. */
+    private void requireCopy(Node read, Label declined) {
+        values.load(read.operand(1));
+        code.checkCast(getType(StaticField.class));
+        owner.invokeStatic(
+                StaticField.class, "isYetToCopy", getMethodDescriptor(Type.BOOLEAN_TYPE, getType(StaticField.class)));
+        code.ifZCmp(GeneratorAdapter.NE, declined);
+    }
+
+    /**
+     * Native code is handed its arrays whether or not any lane uses them. No stop need cover them, since the program may test
+     * them itself, and an array may have become invariant only through what the canonical form assumes.
+     */
+    private void requireArrays(Label declined) {
+        plan.stages().stream()
+                .filter(Stage::isVector)
+                .forEach(stage -> stage.arrays().forEach((array, type) -> {
+                    values.load(array);
+                    code.instanceOf(type);
+                    code.ifZCmp(GeneratorAdapter.EQ, declined);
+                }));
     }
 
     private void computeAllowed(Label declined) {
