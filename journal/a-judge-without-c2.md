@@ -7,7 +7,7 @@
 | option | verdict |
 | --- | --- |
 | Exclude the program's methods from C2 by a directive | An independent review tried it. C2 still inlines them into their callers, and seven of eight faults stayed. |
-| Turn C2 off in the running JVM | What is compiled already would stay, and a test that calls the command in its own JVM would lose C2 for good. Not tried. |
+| Turn C2 off in the running JVM | A test that calls the command in its own JVM would lose C2 for good. It was later chosen for the JUnit extension. |
 | Start a second JVM from the command | Two starts, and streams and signals to pass on. Not tried. |
 | Have the launcher start the JVM with `-XX:TieredStopAtLevel=1` | Chosen. |
 
@@ -19,4 +19,4 @@ wiring can be stopped. C2 compiles that to nothing, and C1 does not. Without C2 
 **The switch for a cluster** is the variable `IDEM_C2`. It reaches the client's wiring, `idem node` and local nodes alike, and systemd and Slurm hand it on. A line in the cluster's folder would be harder to forget on one machine,
 but the launcher would have to find and read that folder before it starts a JVM. Passing on the parent JVM's own choice was rejected, since a test in a JVM without C2 would then silently start nodes without it.
 
-**The JUnit extension still judges in the test's JVM.** Only another process would be sound, and it would have to be given the test's class path and its `Input`, and to check the program again, for each call. The manual says how to run tests without C2.
+**`simulate`, `demo` and the JUnit extension** at first kept C2, and [now do without it too](bugs/judges-that-share-c2.md).

@@ -18,4 +18,4 @@ So C2 stays on, without the optional passes that have been wrong, since the main
 
 With these settings, some 15,000 generated methods on arrays, objects and strings, and 35,000 on arithmetic, range tests and loops, gave the same answers hot as cold on the reference.
 
-Two gaps remain in a JVM that the launcher did not start, such as a test's. Methods of the JDK that were compiled before Idem changed the flags keep their code, and so does the application's own. A program's classes are always loaded later.
+In a JVM that the launcher did not start, such as a test's, methods that were compiled before Idem changed the flags at first kept their code. [It is now discarded](bugs/code-compiled-before-the-flags.md).

@@ -4,6 +4,7 @@
 
 **How it showed.** A loop read a constant table through a getter, in a branch that was never taken. With a kernel the object then had its own copy of the table, and without one it had none.
 No program can see that, but a spot check hashes an object's copies with the rest of its state, and replays without kernels. So it could call a sound run disputed.
+That last step is only reasoning: one run of 400,000 such children, on two nodes, was not disputed.
 
 **Cause.** A kernel computes all its invariants first, and `StaticField.read` makes the copy.
 

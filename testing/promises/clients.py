@@ -139,7 +139,7 @@ class Clients:
         seed = rng.randrange(1 << 30)
         variant = f"{job}-{seed}"
         self.variants[variant] = [f"--set=seed={seed}", f"--set=scale={rng.randint(1, int(40 * self.scale))}"]
-        answer = self.lab.ask("reference", *self.program(variant), "--fast", out=True, job=variant)
+        answer = self.lab.ask("reference", *self.program(variant), out=True, job=variant)
         if "receipt" not in answer["json"]:
             raise RuntimeError(f"the reference gave no answer for {variant}: {answer['err']}")
         return variant

@@ -21,6 +21,10 @@ final class HotJvm {
 
     /** The scenario's name must begin with {@code Hot}. */
     static void assertAnswer(Class<? extends Scenario> program, String answer, String... options) throws Exception {
+        assertThat(output(HotJvm.class, program.getName(), options)).isEqualTo(answer);
+    }
+
+    static String output(Class<?> main, String argument, String... options) throws Exception {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(List.of(options));
@@ -32,14 +36,15 @@ final class HotJvm {
                 "-XX:CompileCommand=BackgroundCompilation,*Hot*::*,false",
                 "-cp",
                 System.getProperty("java.class.path"),
-                HotJvm.class.getName(),
-                program.getName()));
+                main.getName(),
+                argument));
         Process jvm = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
 
-        assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).isEqualTo(answer);
-        assertThat(jvm.waitFor()).isZero();
+        String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
+        assertThat(jvm.waitFor()).as(output).isZero();
+        return output;
     }
 
     public static void main(String[] arguments) throws Exception {

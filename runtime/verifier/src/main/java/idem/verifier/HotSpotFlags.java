@@ -22,13 +22,21 @@ final class HotSpotFlags {
     /** Clears the first byte of a flag, if this JVM lets it be found. That turns off a boolean, or a small limit. */
     static void turnOff(String flag) {
         try {
-            HotSpotFlags flags = new HotSpotFlags();
-            flags.putByte.invokeExact(flags.addressOf(flag), (byte) 0);
+            var _ = swap(flag, false);
         } catch (Error e) {
             throw e;
         } catch (Throwable _) {
             // The caller reads the flag again, and reports it if it is still on.
         }
+    }
+
+    /** Sets a boolean flag, and returns what it was. */
+    static boolean swap(String flag, boolean value) throws Throwable {
+        HotSpotFlags flags = new HotSpotFlags();
+        long address = flags.addressOf(flag);
+        boolean was = (byte) flags.getByte.invokeExact(address) != 0;
+        flags.putByte.invokeExact(address, (byte) (value ? 1 : 0));
+        return was;
     }
 
     /** Sets a flag of 64 bits, and says whether this JVM let it be found. */

@@ -55,6 +55,9 @@ public final class JvmSettings {
     private static final Pattern JDK_ASSERTIONS =
             Pattern.compile("-esa|-enablesystemassertions|-(ea|enableassertions):(java|jdk|sun)\\..*");
 
+    /** Whether the JVM may hold code that was compiled before its compiler's settings were changed. */
+    private static boolean hasStaleCode;
+
     private JvmSettings() {}
 
     /** Throws {@link UnsuitableJvmException} unless this JVM may run programs. */
@@ -92,12 +95,13 @@ public final class JvmSettings {
         return Map.copyOf(flags);
     }
 
-    private static List<String> remedies() {
+    private static synchronized List<String> remedies() {
         List<String> remedies = new ArrayList<>();
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         UNSOUND.forEach((flag, off) -> {
             if (!jvm.getVMOption(flag).getValue().equals(off) && mayChange(jvm, flag)) {
                 HotSpotFlags.turnOff(flag);
+                hasStaleCode |= OptimizingCompiler.isOn();
             }
         });
         new TreeMap<>(FLAGS).forEach((flag, value) -> {
@@ -105,6 +109,7 @@ public final class JvmSettings {
                 remedies.add("with " + option(flag, value));
             }
         });
+        hasStaleCode |= !Intrinsics.areOff();
         if (!Intrinsics.turnOff()) {
             remedies.add("with -XX:+UnlockDiagnosticVMOptions " + Intrinsics.OPTION);
         }
@@ -121,6 +126,12 @@ public final class JvmSettings {
         for (String module : MODULES) {
             if (ModuleLayer.boot().findModule(module).isEmpty()) {
                 remedies.add("with the module " + module);
+            }
+        }
+        if (hasStaleCode && remedies.isEmpty()) {
+            hasStaleCode = !CompiledCode.discard();
+            if (hasStaleCode) {
+                remedies.add("with " + OptimizingCompiler.OPTION_WITHOUT);
             }
         }
         return remedies;

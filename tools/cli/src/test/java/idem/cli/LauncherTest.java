@@ -66,6 +66,8 @@ class LauncherTest {
     @CsvSource(delimiter = '|', textBlock = """
             ./idem verify a                     | false
             ./idem reference a                  | false
+            ./idem simulate a                   | false
+            ./idem demo                         | false
             ./idem verify a --fast              | true
             ./idem reference --fast a           | true
             ./idem run a                        | true

@@ -4,6 +4,7 @@ import idem.api.Input;
 import idem.api.Program;
 import idem.testkit.simulation.Campaign;
 import idem.testkit.simulation.Subject;
+import idem.verifier.OptimizingCompiler;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 
@@ -36,6 +37,8 @@ public final class Simulator {
 
     /** Does as {@link #run}, but leaves halts and deadlocks for the caller to find in the outcome. */
     public Answer runToAnyEnd(Class<? extends Program> program, Input input) {
+        // The reference runs in this JVM, and must not confirm a mistake of its compiler's.
+        OptimizingCompiler.turnOff();
         var subject = new Subject(() -> Verifier.check(ProgramSource.ofClass(program), input));
         Campaign campaign =
                 Campaign.run(subject, firstSeed, schedules, Runtime.getRuntime().availableProcessors());

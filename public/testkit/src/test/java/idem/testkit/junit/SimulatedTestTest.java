@@ -10,7 +10,10 @@ import idem.examples.fanout.Fanout;
 import idem.examples.racy.Racy;
 import idem.verifier.MemoryInput;
 import idem.verifier.refusal.RefusedException;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 class SimulatedTestTest {
     @SimulatedTest(schedules = 10)
@@ -35,6 +38,22 @@ class SimulatedTestTest {
                         .outcome()
                         .failures())
                 .hasSize(1);
+    }
+
+    /** The JVM lists each method's number, its tier, which is 4 for C2, and its state, which is 0 while it is in use. */
+    @SimulatedTest(schedules = 10)
+    void nothingThatC2HasCompiledTakesPart(Simulator simulator) throws JMException {
+        var _ = simulator.run(Fanout.class, sizes("holders,8\nforwarders,2"));
+        Object compiled = ManagementFactory.getPlatformMBeanServer()
+                .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "compilerCodelist", null, null);
+        assertThat(compiled.toString()
+                        .lines()
+                        .map(line -> line.split(" ", -1))
+                        .filter(row -> row[2].equals("0"))
+                        .map(row -> row[1])
+                        .distinct())
+                .contains("1")
+                .doesNotContain("4");
     }
 
     private static Input sizes(String rows) {

@@ -1,0 +1,64 @@
+package idem.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.verifier.JvmSettings;
+import idem.verifier.OptimizingCompiler;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+/** A JVM that the launcher did not start may have compiled code wrongly before Idem is loaded into it. */
+class WarmJvmTest {
+    /** Its methods stand for the JDK's, which are not rewritten. */
+    static final class HotAlready {
+        public static void main(String[] arguments) {
+            long[] block = new Random(1).longs(1000).toArray();
+            boolean isJudge = Boolean.parseBoolean(arguments[0]);
+            LongSupplier method = isJudge ? () -> masked(40_000) : () -> rotated(block);
+            long right = method.getAsLong();
+            var _ = wrongAnswers(method, right);
+            JvmSettings.require();
+            if (isJudge) {
+                OptimizingCompiler.turnOff();
+            }
+            System.out.print(wrongAnswers(method, right) + " wrong");
+        }
+
+        private static int wrongAnswers(LongSupplier method, long right) {
+            int wrong = 0;
+            for (int call = 0; call < 20_000; call++) {
+                wrong += method.getAsLong() == right ? 0 : 1;
+            }
+            return wrong;
+        }
+
+        /** A flag keeps this right. */
+        private static long rotated(long[] block) {
+            long sum = 0;
+            for (int i = 0; i < block.length; i++) {
+                sum ^= Long.rotateLeft(block[i], i);
+            }
+            return sum;
+        }
+
+        /** No flag does that for this. */
+        private static long masked(int start) {
+            long sum = 0;
+            for (int i = start & 0xffff; i > 0; i = (i - 1) & 0x7fff) {
+                sum += i;
+            }
+            return sum;
+        }
+    }
+
+    @Test
+    void whatWasCompiledWithTheUsualFlagsIsDiscarded() throws Exception {
+        assertThat(HotJvm.output(HotAlready.class, "false")).isEqualTo("0 wrong");
+    }
+
+    @Test
+    void c2CanBeTurnedOffAltogether() throws Exception {
+        assertThat(HotJvm.output(HotAlready.class, "true")).isEqualTo("0 wrong");
+    }
+}
