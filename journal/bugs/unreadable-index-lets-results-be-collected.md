@@ -12,7 +12,7 @@ disk held when it was opened. An index that was gone begins with a gap, so the d
 bad sectors, a record that can't be decoded costs only itself, and after an error it is read again until that works. Until then a
 drain of that node waits, and a recovery and `results --data` name the file. The leader collects nothing while a live disk knows
 more than the ledger. An `identity` or `era` that gives an error, with no sound mirror, stops the node, and is not written over.
-What is left: an index that has been cut short exactly between two records looks whole.
+An index that has been cut short exactly between two records is [a bug of its own](index-cut-between-records-looks-whole.md).
 
 **Test.** `UnreadableFilesTest`, all of whose cases fail without the fix.
 

@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import java.util.zip.CRC32C;
 
 /**
  * A file that grows, or is replaced whole. A torn or damaged record costs only itself, since a reader looks for the next mark.
+ * A file that is shorter than its {@link SyncedLength} counts as damaged too.
  *
  * <pre>
  * | mark (4) | length of the content (4) | CRC-32C of the content (4) | content |   and so on
@@ -30,14 +30,26 @@ final class RecordFile implements RecordLog {
     private static final int SECTOR_BYTES = 4096;
 
     private final Path path;
+    private final SyncedLength synced;
+    private boolean hasAppended;
 
     RecordFile(Path path) {
         this.path = path;
+        this.synced = new SyncedLength(path);
     }
 
     @Override
     public synchronized void append(byte[] content) throws IOException {
-        Files.write(path, framed(content), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        // A stray byte keeps a file that was cut from looking whole once it has grown again.
+        if (!hasAppended && path.toFile().length() < synced.get()) {
+            write(new byte[1]);
+        }
+        write(framed(content));
+        hasAppended = true;
+    }
+
+    private void write(byte[] bytes) throws IOException {
+        Files.write(path, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 
     @Override
@@ -50,7 +62,7 @@ final class RecordFile implements RecordLog {
                 }
             }
             SealedFile.sync(draft);
-            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            synced.replaceFileBy(draft);
         } finally {
             Files.deleteIfExists(draft);
         }
@@ -69,8 +81,7 @@ final class RecordFile implements RecordLog {
     /** Takes no lock, so that nobody who appends waits for it. */
     @Override
     public void sync() throws IOException {
-        SealedFile.sync(path);
-        SealedFile.sync(path.resolveSibling("."));
+        synced.syncFile();
     }
 
     @Override
@@ -83,9 +94,12 @@ final class RecordFile implements RecordLog {
         if (Files.notExists(path)) {
             return new Contents(List.of(), false, false);
         }
+        long notedBefore = synced.get();
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
+            // Another process may be replacing the file, and only one of these notes need be of the one that was opened.
+            long least = Math.min(notedBefore, synced.get());
             byte[] bytes = new byte[Math.toIntExact(file.size())];
-            return recordsIn(bytes, !fill(bytes, 0, bytes.length, file));
+            return recordsIn(bytes, least, !fill(bytes, 0, bytes.length, file));
         }
     }
 
@@ -110,7 +124,7 @@ final class RecordFile implements RecordLog {
         }
     }
 
-    private static Contents recordsIn(byte[] bytes, boolean unreadable) {
+    private static Contents recordsIn(byte[] bytes, long leastLength, boolean unreadable) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         List<byte[]> records = new ArrayList<>();
         for (int at = 0; at + HEADER_BYTES <= bytes.length; ) {
@@ -129,7 +143,7 @@ final class RecordFile implements RecordLog {
         long soundBytes = records.stream()
                 .mapToLong(record -> HEADER_BYTES + record.length)
                 .sum();
-        return new Contents(records, soundBytes < bytes.length, unreadable);
+        return new Contents(records, soundBytes < Math.max(bytes.length, leastLength), unreadable);
     }
 
     private static int checksum(byte[] bytes, int start, int length) {

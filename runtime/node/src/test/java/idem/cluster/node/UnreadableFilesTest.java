@@ -30,10 +30,13 @@ class UnreadableFilesTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(strings = {"unreadable", "damaged", "deleted"})
+    @ValueSource(strings = {"unreadable", "damaged", "deleted", "cut between two records"})
     void aDiskWhoseIndexIsInDoubtKeepsAllThatItHeld(String harm) throws IOException {
         try (var data = new DataFolder(root, CONFIG)) {
             Path index = root.resolve("index");
+            // An index that is begun beside a blob would be in doubt from the start.
+            data.openIndex().keepLastRun(1);
+            byte[] earlier = Files.readAllBytes(index);
             Path copies = Files.createDirectories(data.blobs().resolve("copies"));
             Files.write(copies.resolve(RESULT.sha256()), new byte[] {4});
             data.openIndex().label(new ResultLabel(1, "forgotten", RunSerial.NONE, "only"), RESULT);
@@ -42,6 +45,7 @@ class UnreadableFilesTest {
             switch (harm) {
                 case "unreadable" -> spoil(index);
                 case "damaged" -> Files.write(index, bytes);
+                case "cut between two records" -> Files.write(index, earlier);
                 default -> Files.delete(index);
             }
 
