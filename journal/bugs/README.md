@@ -27,10 +27,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [client-prints-a-trace-as-it-closes](client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
 - [closed-voter-floods-its-log](closed-voter-floods-its-log.md): A restored voter that stayed closed flooded its log.
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
+- [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
 - [counted-loops-are-never-paused](counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
+- [csv-decimal-mark-from-other-columns](csv-decimal-mark-from-other-columns.md): A code in another column made 250.000 a thousand times too small.
 - [csv-misreads-silently](csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
 - [currency-symbol-race](currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
 - [cyclic-deep-to-string-fails-the-run](cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
@@ -71,8 +73,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [forwarded-futures-stall-checkpoint](forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
-- [full-disk-starves-repair](full-disk-starves-repair.md): One full disk starved the repair of the others.
 - [full-disk-keeps-a-node-down](full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
+- [full-disk-starves-repair](full-disk-starves-repair.md): One full disk starved the repair of the others.
 - [full-heap-ends-a-timer](full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-taken-for-a-lost-checkpoint](full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
@@ -85,6 +87,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
 - [huge-string-breaks-a-paged-checkpoint](huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
 - [hung-blob-syncs-go-unseen](hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
+- [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
@@ -104,7 +107,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-restores-a-copy-wrongly](jit-restores-a-copy-wrongly.md): A copy of an array took on a later change of its original.
 - [jit-rotates-by-the-wrong-distance](jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [jit-takes-the-wrong-rare-branch](jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
+- [judges-that-share-c2](judges-that-share-c2.md): Three judges shared the compiler whose work they judged.
 - [kept-children-go-one-level-a-commit](kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
+- [kernel-copies-static-state-early](kernel-copies-static-state-early.md): A kernel copied static state that its loop never used.
 - [kernel-skips-an-inner-loops-last-test](kernel-skips-an-inner-loops-last-test.md): A vectorized loop ran on where an inner loop should have thrown.
 - [kernel-sums-a-boolean](kernel-sums-a-boolean.md): A loop that set a flag only in its last iteration failed to compile.
 - [kernel-takes-hold-of-a-null](kernel-takes-hold-of-a-null.md): A kernel threw for a branch that no iteration took.
@@ -227,8 +232,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-takes-the-last-live-founder](remove-takes-the-last-live-founder.md): `cluster remove` took the last founder that was up.
 - [remove-trusts-a-rotten-copy](remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
-- [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
+- [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [repair-slows-with-the-results](repair-slows-with-the-results.md): Repair took a time that grew with the square of the number of results.
 - [repair-stops-on-a-large-disk](repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
 - [repeated-recovery-loses-sight-of-nodes](repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
@@ -318,6 +323,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [vanished-folder-comes-back-in-format-0](vanished-folder-comes-back-in-format-0.md): A new seat made a vanished data folder again, and its node could not start on that.
+- [vector-loop-throws-on-a-guarded-null-table](vector-loop-throws-on-a-guarded-null-table.md): A hot loop threw on a null table that it tested for.
 - [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [verify-fills-the-heap-with-late-allocation](verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run started too much work if that took its memory late, or too little.
