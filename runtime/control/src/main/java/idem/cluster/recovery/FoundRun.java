@@ -1,8 +1,9 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStart;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.RunState;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.List;
@@ -16,12 +17,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listing has each name once. Its blobs' holders are the disks on which they were found, if any.
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
- * @param queued the state in which it was submitted, if it was still waiting for its first turn, and its program and input were found
+ * @param start what it can begin from, if a disk knows that, and its program and input were found
  */
 public record FoundRun(
         RunListing listing,
         List<SavedResult> disputed,
-        @Nullable RunState queued) {
+        @Nullable RunStart start) {
+    public boolean isQueued() {
+        return start != null && start.isWaiting();
+    }
+
+    /** Says whether it has finished, and no copy of its outcome was found, which holds its receipt. */
+    public boolean lacksReceipt() {
+        return listing.withResults(List.of(), List.of())
+                .missingBlobs()
+                .findAny()
+                .isPresent();
+    }
+
+    /** Says whether it has finished, and can compute again what was not found. */
+    public boolean canMakeGoodALoss() {
+        return start != null
+                && listing.wholeStop()
+                        .filter(stop -> stop.phase() == Phase.FINISHED)
+                        .isPresent()
+                && listing.missingBlobs().findAny().isPresent();
+    }
 
     /** Lists the results that were saved, but of which no copy was found. */
     public List<SavedResult> missing() {
@@ -39,13 +60,13 @@ public record FoundRun(
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
                         .toList(),
-                queued);
+                start);
     }
 
-    /** Says whether the run is known to have stopped, and every result that it saved was found. */
+    /** Says whether the run is known to have stopped, and every result that it saved was found, with its receipt. */
     public boolean isWhole() {
         return listing.wholeStop().isPresent()
                 && disputed.isEmpty()
-                && missing().isEmpty();
+                && listing.missingBlobs().findAny().isEmpty();
     }
 }
