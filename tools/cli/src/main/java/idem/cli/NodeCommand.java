@@ -193,7 +193,9 @@ final class NodeCommand extends Subcommand {
             if (state != null) {
                 Secrets.createPrivateFolder(state);
             }
-            if (found) {
+            if (found && Node.clusterHasBegun(settings)) {
+                Errors.warn(stderr(), "--found is passed over, since this cluster has already begun; leave it out");
+            } else if (found) {
                 Node.format(settings);
                 BootstrapToken.useUp(cluster.folder());
             }

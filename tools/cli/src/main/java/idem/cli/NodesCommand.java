@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
 import java.io.IOException;
@@ -45,7 +46,8 @@ abstract class NodesCommand extends ClientCommand {
             throw CommandException.badUsage("that would leave no live node to take over; add one first");
         }
         status.nodes().stream()
-                .filter(node -> !node.standing().isRetired() && leaving.contains(node.address()))
+                .filter(node -> !node.standing().isRetired() || node.standing() == NodeState.FORGOTTEN)
+                .filter(node -> leaving.contains(node.address()))
                 .forEach(node -> client.drain(node.address(), true));
     }
 

@@ -2,10 +2,12 @@ package idem.cli;
 
 import static idem.cli.JammedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
@@ -81,6 +83,54 @@ class WorkerNodeTest {
                     .anyMatch(node -> node.disk() == joined.disk() && node.standing() == NodeState.FORGOTTEN));
             assertThat(client.numbered(1).recoveries()).isEqualTo(recoveries);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"remove, REMOVED", "drain, LIVE"})
+    void whatIsDoneToAForgottenWorkerHoldsWhenItReturns(String command, NodeState expected) throws Exception {
+        start(0, "--found");
+        Process worker = start(1, "--role=worker");
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().live()).hasSize(2));
+            worker.destroy();
+            worker.waitFor();
+            eventually(() ->
+                    assertThat(client.status().nodes().getLast().standing()).isEqualTo(NodeState.FORGOTTEN));
+
+            Invocation done = Invocation.of("cluster", command, nodes.get(1), "--cluster=" + cluster);
+            assertThat(done.exitCode()).as(done.err()).isZero();
+            Process again = start(1, "--role=worker");
+
+            eventually(
+                    () -> assertThat(!again.isAlive() || client.status().live().size() == 2)
+                            .isTrue());
+            assertThat(client.status().nodes().getLast())
+                    .extracting(NodeRecord::standing, NodeRecord::draining)
+                    .containsExactly(expected, true);
+        }
+    }
+
+    @Test
+    void foundThatIsLeftOnBeginsNoSecondClusterOnAnEmptyDisk() throws Exception {
+        Process founder = start(0, "--found");
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().live()).hasSize(1));
+        }
+        Invocation saved = Invocation.of("submit", "hello", "--out", folder.resolve("out"), "--cluster=" + cluster);
+        assertThat(saved.exitCode()).as(saved.err()).isZero();
+        founder.destroyForcibly().waitFor();
+        Folders.delete(folder.resolve("data-0"));
+
+        start(0, "--found");
+
+        eventually(() -> assertThat(folder.resolve("data-0/index")).exists());
+        assertThatThrownBy(() -> {
+                    try (ClusterClient client = ClusterClient.connect(config, Duration.ofSeconds(10))) {
+                        var _ = client.status();
+                    }
+                })
+                .hasMessageContaining("recover");
+        assertThat(folder.resolve("log-0")).content().contains("--found is passed over");
     }
 
     @Test

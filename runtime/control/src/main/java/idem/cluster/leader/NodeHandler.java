@@ -4,6 +4,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
@@ -34,14 +35,14 @@ final class NodeHandler {
     CompletableFuture<Reply> drain(Address address, boolean draining) {
         return term.read()
                 .thenCompose(ledger -> ledger.roster()
-                        .at(address)
+                        .atOrForgotten(address)
                         .map(node -> setDraining(node, draining))
                         .orElseGet(() -> CompletableFuture.completedFuture(noSuchNode(address))));
     }
 
     CompletableFuture<Reply> drained(Address address) {
         return term.read().thenApply(ledger -> {
-            NodeRecord node = ledger.roster().at(address).orElse(null);
+            NodeRecord node = ledger.roster().atOrForgotten(address).orElse(null);
             if (node == null) {
                 return noSuchNode(address);
             }
@@ -75,7 +76,7 @@ final class NodeHandler {
     /** A node that is down goes as soon as it has no replica, on the operator's word. A live one goes when nothing depends on it. */
     CompletableFuture<Reply> remove(Address address) {
         return term.read().thenCompose(ledger -> {
-            NodeRecord node = ledger.roster().at(address).orElse(null);
+            NodeRecord node = ledger.roster().atOrForgotten(address).orElse(null);
             if (node == null) {
                 boolean known = ledger.roster().disks().stream()
                         .anyMatch(disk -> disk.address().equals(address));
@@ -117,7 +118,9 @@ final class NodeHandler {
 
     /** Names something that would be rolled back, or left short of copies, if every draining node stopped now. */
     private Optional<String> dependant(NodeRecord node, Ledger ledger) {
-        return shardsOn(node, ledger).or(() -> audit.obstacle(node));
+        return node.standing() == NodeState.FORGOTTEN
+                ? Optional.empty()
+                : shardsOn(node, ledger).or(() -> audit.obstacle(node));
     }
 
     /** Names something that a node which is leaving has yet to hand over. */

@@ -6,6 +6,7 @@ import idem.cluster.transport.Address;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,14 @@ public record Roster(
                 .filter(disk ->
                         disk.address().equals(address) && !disk.standing().isRetired())
                 .findAny();
+    }
+
+    /** As {@link #at}, or else the latest there to have been forgotten, which may yet return. This is whom an operator means. */
+    public Optional<NodeRecord> atOrForgotten(Address address) {
+        return at(address)
+                .or(() -> disks.stream()
+                        .filter(disk -> disk.address().equals(address) && disk.standing() == NodeState.FORGOTTEN)
+                        .max(Comparator.comparingInt(NodeRecord::node)));
     }
 
     /** As {@link #at}, but passes over a worker, which may have been given the address of a voter that is gone. */

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.client.KnownNodes;
 import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -9,6 +10,7 @@ import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -28,12 +30,14 @@ final class ClusterNotes {
     private final ClusterConfig config;
     private final @Nullable Path folder;
     private final boolean inStateFolder;
+    private final Address address;
     private final Loop loop;
     private final DistinctLog log = new DistinctLog();
     private List<Address> voters = List.of();
 
     ClusterNotes(NodeSettings settings, Loop loop) {
         config = settings.config();
+        address = settings.address();
         this.loop = loop;
         inStateFolder = settings.state() != null;
         folder = inStateFolder ? settings.state() : config.folder();
@@ -49,12 +53,30 @@ final class ClusterNotes {
                 .orElse(ofCluster);
     }
 
+    /** Says whether a founder is noted, outside its data folder, to have joined this cluster. */
+    static boolean hasBegun(NodeSettings settings) {
+        return Files.exists(begunIn(settings.stateFolder(), settings.config()));
+    }
+
+    /** A folder for a node's state may outlast its cluster. */
+    private static Path begunIn(Path folder, ClusterConfig config) {
+        return folder.resolve("begun-" + Integer.toHexString(config.id().hashCode()));
+    }
+
     List<Address> knownNodes() {
         return folder == null ? List.of() : new KnownNodes(folder, config).all();
     }
 
-    /** A data folder that is restored from before a recovery does not know of it. */
+    /** A data folder that is lost does not know that the cluster has begun, nor one from before a recovery of that. */
     void joinedIn(ClusterGeneration generation) {
+        if (config.founders().contains(address)) {
+            write(into -> {
+                if (Files.notExists(begunIn(into, config))) {
+                    Files.write(begunIn(into, config), new byte[0]);
+                    SealedFile.sync(into);
+                }
+            });
+        }
         if (generation.isAfter(config.generation()) && inStateFolder) {
             write(into -> MirroredFile.write(
                     into.resolve(GENERATION_FILE), generation.toString().getBytes(StandardCharsets.UTF_8)));

@@ -117,6 +117,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Says whether the node's machine knows that its cluster has begun, whatever has become of its data folder. */
+    public static boolean clusterHasBegun(NodeSettings settings) {
+        return ClusterNotes.hasBegun(settings);
+    }
+
     /** Opens the node's folder and port, and returns. The node joins in the background, whenever it finds a leader. */
     public static Node start(NodeSettings settings) throws IOException {
         JvmSettings.require();
