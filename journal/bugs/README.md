@@ -71,6 +71,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
 - [forwarded-futures-stall-checkpoint](forwarded-futures-stall-checkpoint.md): A chain of forwarded futures made a checkpoint take minutes.
+- [found-left-on-begins-a-second-cluster](found-left-on-begins-a-second-cluster.md): `--found` that was left on began a second cluster.
 - [founder-that-missed-the-start-counts-as-lost](founder-that-missed-the-start-counts-as-lost.md): A founder that missed the first election counts as lost.
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-keeps-a-node-down](full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
@@ -215,6 +216,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
+- [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
@@ -223,6 +225,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [refused-submission-blocks-a-run](refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
 - [remove-after-a-restore-retires-an-unseen-disk](remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
 - [remove-before-the-recovery-retires-an-unseen-disk](remove-before-the-recovery-retires-an-unseen-disk.md): Between a restore and its recovery, `remove` retired the only disk with a saved run.
+- [remove-does-not-bar-a-forgotten-node](remove-does-not-bar-a-forgotten-node.md): `cluster remove` said that a forgotten node was removed, and it joined again.
 - [remove-during-submit-loses-accepted-run](remove-during-submit-loses-accepted-run.md): A run was accepted after `remove` had taken its program.
 - [remove-gives-away-the-quorum](remove-gives-away-the-quorum.md): Removing a live voter, while another was dead, stopped the cluster.
 - [remove-of-a-stopped-disk-forgets-its-runs](remove-of-a-stopped-disk-forgets-its-runs.md): After a change of leader, `remove` retired a stopped disk with the only copies of a forgotten run.
@@ -247,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
+- [result-before-the-checkpoint-is-not-recomputed](result-before-the-checkpoint-is-not-recomputed.md): A lost result from before a restored run's checkpoint was not computed again.
 - [result-name-escapes-out](result-name-escapes-out.md): A result's name could make the client write outside `--out`.
 - [results-data-exits-0-for-a-failed-run](results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
 - [results-data-needs-the-key](results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
