@@ -5,6 +5,7 @@ import io
 import json
 import logging
 import os
+import select
 import signal
 import subprocess
 import weakref
@@ -18,9 +19,41 @@ _PROTOCOL = 1
 _MOST_IDLE = 4
 _MOST_REPORT_LINES = 1000
 _GRACE_S = 5
+_PIPE_BYTES = 1 << 16
 
 _log = logging.getLogger("idem")
 _pools: "weakref.WeakSet[Pool]" = weakref.WeakSet()
+
+
+class _Output(io.RawIOBase):
+    """A process's standard output. Reading it also moves standard error to a report, so that neither pipe fills up.
+
+    The launcher, the JVM and its agents write to standard error, and any of that could look like an answer.
+    """
+
+    def __init__(self, process: "subprocess.Popen[bytes]", report: deque[str]) -> None:
+        self._answers = cast(io.FileIO, process.stdout)
+        self._errors = cast(io.FileIO, process.stderr)
+        self._report = report
+        self._pipes = select.poll()
+        self._pipes.register(self._answers, select.POLLIN)
+        self._pipes.register(self._errors, select.POLLIN)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while self._errors.fileno() in dict(self._pipes.poll()):
+            if text := self._errors.read(_PIPE_BYTES):
+                self._report.extend(text.decode(errors="replace").splitlines())
+            else:
+                self._pipes.unregister(self._errors)
+        return self._answers.readinto(buffer)
+
+    def close(self) -> None:
+        self._answers.close()
+        self._errors.close()
+        super().close()
 
 
 class Process:
@@ -38,14 +71,14 @@ class Process:
                 [command, "serve"],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
+                stderr=subprocess.PIPE,
                 bufsize=0,
                 start_new_session=True,
             )
         except OSError as error:
             raise ProcessError(f"can't start {command} ({error.strerror}); put Idem's bin on PATH, or give Client its command") from error
         self._input = cast(io.FileIO, self._popen.stdin)
-        self._output = io.BufferedReader(cast(io.FileIO, self._popen.stdout))
+        self._output = io.BufferedReader(_Output(self._popen, self._report))
 
     def is_usable(self) -> bool:
         return not self._is_last and self._popen.poll() is None
@@ -98,7 +131,7 @@ class Process:
                 except ValueError:
                     break
             if line.strip():
-                # The launcher or the JVM wrote this.
+                # A script around the command wrote this.
                 self._report.append(line.rstrip())
         self.stop()
         code = self._popen.returncode

@@ -8,12 +8,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -28,11 +28,12 @@ final class ServeProcess {
     private final String command;
     private final Process process;
     private final Thread reader = new Thread(this::read, "idem-client");
+    private final Thread errorReader = new Thread(this::readErrors, "idem-client-errors");
 
     /** The output, and then nothing for its end. A thread reads it, since reading a pipe can't be interrupted. */
     private final BlockingQueue<Optional<String>> output = new LinkedBlockingQueue<>(MOST_REPORT_LINES);
 
-    private final Deque<String> report = new ArrayDeque<>();
+    private final Deque<String> report = new LinkedBlockingDeque<>();
     private boolean hasGreeted;
     private boolean isLast;
 
@@ -43,13 +44,11 @@ final class ServeProcess {
 
     static ServeProcess start(String command) {
         try {
-            var started = new ServeProcess(
-                    command,
-                    new ProcessBuilder(command, "serve")
-                            .redirectErrorStream(true)
-                            .start());
-            started.reader.setDaemon(true);
-            started.reader.start();
+            var started = new ServeProcess(command, new ProcessBuilder(command, "serve").start());
+            for (Thread thread : List.of(started.reader, started.errorReader)) {
+                thread.setDaemon(true);
+                thread.start();
+            }
             return started;
         } catch (IOException e) {
             throw IdemException.ofProcess("can't start " + command + " (" + e.getMessage()
@@ -145,21 +144,33 @@ final class ServeProcess {
                 }
             }
             if (!line.get().isBlank()) {
-                // The launcher or the JVM wrote this.
+                // A script around the command wrote this.
                 note(line.get());
             }
         }
         stop();
+        errorReader.join(TimeUnit.SECONDS.toMillis(GRACE_S));
         report.addFirst("`" + command + " serve` ended with exit code " + process.waitFor() + " before it answered"
                 + (hasGreeted ? "; runs go on, and a submission with a key is safe to repeat" : ""));
         throw IdemException.ofProcess(String.join("\n", report));
     }
 
     private void note(String line) {
-        if (report.size() == MOST_REPORT_LINES) {
-            report.removeFirst();
+        if (report.size() >= MOST_REPORT_LINES) {
+            report.pollFirst();
         }
         report.addLast(line);
+    }
+
+    /** The launcher, the JVM and its agents write here, and any of it could look like an answer. */
+    private void readErrors() {
+        try (BufferedReader lines = process.errorReader(StandardCharsets.UTF_8)) {
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                note(line);
+            }
+        } catch (IOException e) {
+            note("its errors could not be read (" + e.getMessage() + ")");
+        }
     }
 
     private void read() {

@@ -1,9 +1,8 @@
 package idem.cli;
 
 import idem.cluster.node.LogBuffer;
+import idem.cluster.node.OwnOutput;
 import idem.cluster.transport.Build;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -87,7 +86,7 @@ public final class IdemCommand {
         Thread.ofPlatform().name("build").daemon().start(Build::describe);
         System.exit(execute(
                 // Not System.out, which would hide a failure to write.
-                new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
+                new PrintWriter(OwnOutput.open(), true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
                 arguments));
     }

@@ -1,9 +1,11 @@
 package idem.cluster.local;
 
+import idem.cluster.node.OwnOutput;
 import idem.cluster.node.SmallHeapMode;
 import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -158,7 +160,8 @@ public final class NodeJvm {
     public static void main(String[] chosen) {
         Runtime runtime = Runtime.getRuntime();
         int heapMiB = (int) (runtime.maxMemory() >> 20);
-        options(heapMiB, runtime.availableProcessors(), true, List.of(chosen)).forEach(System.out::println);
+        options(heapMiB, runtime.availableProcessors(), true, List.of(chosen))
+                .forEach(new PrintStream(OwnOutput.open(), true, System.out.charset())::println);
     }
 
     /** Returns the usual options, and then {@code chosen}, which override them. */

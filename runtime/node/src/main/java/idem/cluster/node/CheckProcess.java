@@ -69,7 +69,7 @@ final class CheckProcess {
         if (List.of(arguments).contains(REHEARSE)) {
             rehearse(in);
         }
-        var out = new DataOutputStream(System.out);
+        var out = new DataOutputStream(OwnOutput.open());
         while (checkNext(in, out) && Runtime.getRuntime().totalMemory() <= MOST_KEPT_BYTES) {}
         System.exit(0);
     }
@@ -121,7 +121,7 @@ final class CheckProcess {
         long heapBytes = Math.max(LEAST_HEAP_BYTES, Runtime.getRuntime().maxMemory());
         List<String> command = commandOf(main, heapBytes);
         command.addAll(arguments);
-        return new ProcessBuilder(command)
+        return new ProcessBuilder(OwnOutput.keptApart(command))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }
@@ -199,13 +199,9 @@ final class CheckProcess {
 
     private Optional<String> readVerdict() throws IOException {
         var in = new DataInputStream(process.getInputStream());
-        int objects = in.readUnsignedByte();
-        while (objects > 1) {
-            // This is text from the JVM itself, or from an agent.
-            objects = in.readUnsignedByte();
-        }
+        boolean objects = in.readBoolean();
         String objection = new String(read(in), UTF_8);
-        return objects == 1 ? Optional.of(objection) : Optional.empty();
+        return objects ? Optional.of(objection) : Optional.empty();
     }
 
     /** A write fails only if the process has ended, which the reader of its verdict finds out. */

@@ -77,7 +77,7 @@ final class ReplayProcess implements Replayer, AutoCloseable {
 
     private static void serve(Runnable onSample) throws IOException {
         var in = new DataInputStream(System.in);
-        var out = new DataOutputStream(System.out);
+        var out = new DataOutputStream(OwnOutput.open());
         var programs = new ProgramCache();
         for (LoadedProgram program = null; ; ) {
             byte[] plan = in.readNBytes(in.readInt());
@@ -167,7 +167,7 @@ final class ReplayProcess implements Replayer, AutoCloseable {
         // It then takes a quarter of a core that the node wants too.
         List<String> command =
                 new ArrayList<>(Files.isExecutable(NICE) ? List.of(NICE.toString(), "-n", "5") : List.of());
-        command.addAll(CheckProcess.commandOf(ReplayProcess.class, 512L << 20));
+        command.addAll(OwnOutput.keptApart(CheckProcess.commandOf(ReplayProcess.class, 512L << 20)));
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();

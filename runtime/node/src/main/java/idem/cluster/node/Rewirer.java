@@ -63,8 +63,7 @@ final class Rewirer {
 
     public static void main(String[] arguments) throws IOException {
         CheckProcess.endWithParent();
-        var rewirer = new Rewirer(System.in, System.out);
-        System.setOut(System.err);
+        var rewirer = new Rewirer(System.in, OwnOutput.open());
         Reply reply = rewirer.answer(REQUESTS.decode(receive(rewirer.in)));
         send(rewirer.out, CALLS.encode(new Call.End(reply)));
     }
