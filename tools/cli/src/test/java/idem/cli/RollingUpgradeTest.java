@@ -10,15 +10,10 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
-import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
-import idem.verifier.JvmSettings;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +54,7 @@ class RollingUpgradeTest {
     void theMainJobFinishesWithTheReferencesBytes() throws Exception {
         List<String> first = Stream.concat(SLOW.stream(), Stream.of("-cp", System.getProperty("java.class.path")))
                 .toList();
-        List<String> next = nextBuild();
+        List<String> next = OtherBuild.jvmOptions(folder);
         ClusterConfig config = ClusterConfig.create(cluster(), addresses, false);
         for (Address address : addresses) {
             startNode(first, address, "--found");
@@ -108,16 +103,6 @@ class RollingUpgradeTest {
         Invocation late = Invocation.of("submit", "hello", "--cluster", cluster());
         assertThat(late.exitCode()).isNotZero();
         assertThat(late.err()).contains("no node has this client's build");
-    }
-
-    /** A copy of one of the engine's classes, in a folder of its own, takes the engine's place in the build's hash. */
-    private List<String> nextBuild() throws IOException {
-        Path copy = folder.resolve("next/idem/engine/run/RunState.class");
-        Files.createDirectories(copy.getParent());
-        try (InputStream original = RunState.class.getResourceAsStream("RunState.class")) {
-            Files.copy(original, copy);
-        }
-        return List.of("-cp", folder.resolve("next") + File.pathSeparator + System.getProperty("java.class.path"));
     }
 
     private void upgrade(int index, List<String> build, ClusterClient client) throws Exception {
@@ -175,16 +160,6 @@ class RollingUpgradeTest {
     }
 
     private Process start(List<String> jvmOptions, String name, Object... arguments) throws IOException {
-        List<String> command = new ArrayList<>(
-                List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(), "-Xmx512m"));
-        command.addAll(JvmSettings.OPTIONS);
-        command.addAll(jvmOptions);
-        command.add(IdemCommand.class.getName());
-        Stream.of(arguments).map(String::valueOf).forEach(command::add);
-        return new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        folder.resolve(name + ".log").toFile()))
-                .start();
+        return OtherBuild.start(jvmOptions, folder.resolve(name + ".log"), arguments);
     }
 }

@@ -2,12 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.cluster.node.Node;
-import idem.cluster.node.NodeRunner;
-import idem.cluster.node.NodeSettings;
-import idem.cluster.transport.Address;
-import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.FreePorts;
 import idem.samples.BadRate;
 import idem.samples.Bases;
 import java.io.IOException;
@@ -30,15 +24,11 @@ class ScheduledRunsTest {
     @TempDir
     Path folder;
 
-    private NodeRunner node;
+    private OneNode node;
 
     @BeforeEach
     void startNode() throws IOException {
-        List<Address> addresses = FreePorts.onLoopback(1);
-        ClusterConfig config = ClusterConfig.create(folder.resolve("cluster"), addresses, false);
-        Path data = folder.resolve("data");
-        Node.format(config, addresses.getFirst(), data);
-        node = NodeRunner.start(new NodeSettings(config, addresses.getFirst(), "only", data, 1, false, false));
+        node = new OneNode(folder);
     }
 
     @AfterEach
@@ -232,11 +222,7 @@ class ScheduledRunsTest {
     }
 
     private Invocation idem(int exitCode, Object... words) {
-        Invocation done =
-                Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", folder.resolve("cluster")))
-                        .toArray());
-        assertThat(done.exitCode()).as(done.err()).isEqualTo(exitCode);
-        return done;
+        return node.idem(exitCode, words);
     }
 
     private static List<Path> filesIn(Path out) throws IOException {
