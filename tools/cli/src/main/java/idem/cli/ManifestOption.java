@@ -1,17 +1,18 @@
 package idem.cli;
 
+import idem.api.InvalidInputException;
 import idem.cli.archive.DraftFile;
 import idem.cli.archive.ObjectStore;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestText;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +33,12 @@ final class ManifestOption {
 
     private @Nullable Path destination;
     private @Nullable RemoteOut remote;
+    private volatile @Nullable String identity;
+
+    /** Says whose results are about to be fetched, so that a manifest of that very run is left where it is. */
+    void belongTo(String run) {
+        identity = run;
+    }
 
     void nameByDefault(Path file) {
         named = Objects.requireNonNullElse(named, file);
@@ -51,10 +58,8 @@ final class ManifestOption {
         if (out != null) {
             out.prepare();
             remote = out.remote().filter(_ -> named == null).orElse(null);
-            Path beside = destination;
-            if (named == null && beside != null && isPlainFile(beside)) {
-                // An earlier run's, which would pass for the record of these results if this run were interrupted.
-                var _ = Setup.attempt(() -> Files.deleteIfExists(beside));
+            if (named == null) {
+                Setup.attempt(this::read).ifPresent(earlier -> out.beforeTheFirstResult(() -> dropIfForeign(earlier)));
             }
         }
     }
@@ -106,25 +111,22 @@ final class ManifestOption {
     }
 
     void saveText(Supplier<String> manifest) {
-        if (remote != null) {
-            try {
-                remote.putManifest(manifest.get());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-        if (destination == null) {
+        if (remote == null && destination == null) {
             return;
         }
         String text = manifest.get();
         try {
-            if (isPlainFile(destination)) {
-                DraftFile.replace(destination, text.getBytes(StandardCharsets.UTF_8));
+            if (read().flatMap(this::ofThisRun)
+                    .filter(earlier ->
+                            ofThisRun(text).filter(earlier::outweighs).isPresent())
+                    .isPresent()) {
+                Errors.warn(
+                        command.commandLine().getErr(), place() + " records more of this run, so it is kept as it is");
             } else {
-                writeThrough(destination, text);
+                write(text);
             }
         } catch (IOException e) {
-            throw CommandException.runFailed("can't write " + destination + " (" + FileTrouble.reason(e) + ")");
+            throw CommandException.runFailed("can't write " + place() + " (" + FileTrouble.reason(e) + ")");
         }
     }
 
@@ -134,6 +136,50 @@ final class ManifestOption {
             throw CommandException.badUsage("say which run to verify, with --out DIR or --manifest FILE or both");
         }
         return LoadedManifest.read(file);
+    }
+
+    /** Another run's manifest would pass for the record of these results if this command were interrupted. */
+    private void dropIfForeign(String earlier) throws IOException {
+        if (ofThisRun(earlier).isPresent() || !read().equals(Optional.of(earlier))) {
+            return;
+        }
+        if (remote != null) {
+            remote.deleteManifest();
+        } else {
+            Files.deleteIfExists(Objects.requireNonNull(destination));
+        }
+    }
+
+    private Optional<Manifest> ofThisRun(String text) {
+        try {
+            return Optional.of(ManifestText.parse(place(), text))
+                    .filter(manifest -> identity != null && identity.equals(manifest.identity()));
+        } catch (InvalidInputException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<String> read() throws IOException {
+        if (remote != null) {
+            return remote.manifest();
+        }
+        return destination != null && Files.isRegularFile(destination, LinkOption.NOFOLLOW_LINKS)
+                ? Optional.of(new String(Files.readAllBytes(destination), StandardCharsets.UTF_8))
+                : Optional.empty();
+    }
+
+    private void write(String text) throws IOException {
+        if (remote != null) {
+            remote.putManifest(text);
+        } else if (isPlainFile(Objects.requireNonNull(destination))) {
+            DraftFile.replace(destination, text.getBytes(StandardCharsets.UTF_8));
+        } else {
+            writeThrough(destination, text);
+        }
+    }
+
+    private String place() {
+        return remote != null ? remote.placeOfManifest() : String.valueOf(destination);
     }
 
     /** If a stream of the command's were opened anew, it would have two offsets, and what follows would overwrite the text. */

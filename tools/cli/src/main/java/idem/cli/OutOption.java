@@ -38,6 +38,7 @@ final class OutOption {
     private Path place = Path.of("");
 
     private @Nullable RemoteOut remote;
+    private Clearing clearing = () -> {};
 
     private final Map<String, SavedResult> saved = new HashMap<>();
     private final Set<String> written = ConcurrentHashMap.newKeySet();
@@ -47,6 +48,16 @@ final class OutOption {
     /** Writes part of a file. */
     interface Writing {
         void into(DraftFile draft) throws IOException;
+    }
+
+    /** Clears away what must not stay beside a result. */
+    interface Clearing {
+        void run() throws IOException;
+    }
+
+    /** Has something done once, just before the folder gets a result that it did not have. */
+    synchronized void beforeTheFirstResult(Clearing step) {
+        clearing = step;
     }
 
     /** Lets {@link #prepare} accept a folder that has some of these results already. */
@@ -180,7 +191,13 @@ final class OutOption {
         return local().resolve(name);
     }
 
+    private synchronized void clear() throws IOException {
+        clearing.run();
+        clearing = () -> {};
+    }
+
     private void place(DraftFile draft, String name) throws IOException {
+        clear();
         Files.createDirectories(local().resolve(name.substring(0, name.lastIndexOf('/') + 1)));
         draft.name(local().resolve(name));
         written.add(name);

@@ -24,14 +24,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -74,6 +77,8 @@ final class ProgramOptions {
             description =
                     "Sets a row of the input's settings.csv, for this run only. docs/examples.md lists the examples' keys.")
     private Map<String, String> settings = new LinkedHashMap<>();
+
+    private List<String> recordedOrder = List.of();
 
     /** The folder is listed once, so that the wiring and the manifest have the same files. */
     private @Nullable RandomAccessInput listed;
@@ -169,8 +174,8 @@ final class ProgramOptions {
         Map<String, String> ofFiles = startHashing().join();
         return new InputHashes(
                 settings.isEmpty() ? new TreeMap<>(ofFiles) : overlay().hashes(ofFiles),
-                settings.entrySet().stream()
-                        .map(setting -> setting.getKey() + "=" + setting.getValue())
+                settingsInOrder().entrySet().stream()
+                        .map(ProgramOptions::asRecorded)
                         .toList(),
                 chosenClass);
     }
@@ -186,6 +191,21 @@ final class ProgramOptions {
     void setByDefault(List<String> recorded) {
         if (settings.isEmpty()) {
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
+        }
+        orderSettingsAs(recorded);
+    }
+
+    boolean hasSeveralSettings() {
+        return settings.size() > 1;
+    }
+
+    /** Applies the settings in the order of a run's record, which up to version 0.2.0 was not sorted. It must come before the check. */
+    synchronized void orderSettingsAs(List<String> recorded) {
+        if (Set.copyOf(recorded)
+                .equals(settings.entrySet().stream()
+                        .map(ProgramOptions::asRecorded)
+                        .collect(Collectors.toSet()))) {
+            recordedOrder = recorded;
         }
     }
 
@@ -233,9 +253,23 @@ final class ProgramOptions {
         return Path.of(program);
     }
 
+    /** The order in which they were typed must not show in the input, or a retry could be another run. */
+    private synchronized Map<String, String> settingsInOrder() {
+        Map<String, String> ordered = new LinkedHashMap<>();
+        new TreeMap<>(settings)
+                .entrySet().stream()
+                        .sorted(Comparator.comparingInt(setting -> recordedOrder.indexOf(asRecorded(setting))))
+                        .forEachOrdered(setting -> ordered.put(setting.getKey(), setting.getValue()));
+        return ordered;
+    }
+
+    private static String asRecorded(Map.Entry<String, String> setting) {
+        return setting.getKey() + "=" + setting.getValue();
+    }
+
     private synchronized SettingsOverlay overlay() {
         if (overlay == null) {
-            overlay = new SettingsOverlay(files(), settings);
+            overlay = new SettingsOverlay(files(), settingsInOrder());
         }
         return overlay;
     }

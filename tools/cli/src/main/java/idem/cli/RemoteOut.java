@@ -8,8 +8,10 @@ import idem.engine.run.SavedResult;
 import idem.verifier.FolderInput;
 import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Stands behind {@code --out s3://BUCKET/PREFIX}. Results gather in a temporary folder, and are uploaded when all are there. */
@@ -53,7 +55,27 @@ final class RemoteOut {
     }
 
     void putManifest(String text) throws IOException {
-        parent.put(name + ".manifest", text);
+        parent.put(manifestKey(), text);
+    }
+
+    Optional<String> manifest() throws IOException {
+        Optional<ObjectStore.Item> item = parent.find(manifestKey());
+        return item.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new String(
+                        parent.read(manifestKey(), 0, Math.toIntExact(item.get().size())), StandardCharsets.UTF_8));
+    }
+
+    void deleteManifest() throws IOException {
+        parent.delete(manifestKey());
+    }
+
+    String placeOfManifest() {
+        return parent + "/" + manifestKey();
+    }
+
+    private String manifestKey() {
+        return name + ".manifest";
     }
 
     private boolean holds(ObjectStore.Item item, SavedResult result) throws IOException {

@@ -99,6 +99,7 @@ final class ResultsCommand extends Subcommand {
         if (out != null) {
             out.mayHold(results);
         }
+        manifest.belongTo(status.identity());
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
@@ -153,6 +154,7 @@ final class ResultsCommand extends Subcommand {
         if (out != null) {
             out.mayHold(contents.results());
         }
+        manifest.belongTo(found.identity());
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         contents.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
@@ -189,6 +191,7 @@ final class ResultsCommand extends Subcommand {
         if (out != null) {
             out.mayHold(listing.results());
         }
+        manifest.belongTo(listing.identity());
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));

@@ -5,6 +5,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.client.HashCache;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
@@ -96,9 +97,16 @@ final class SubmitCommand extends Subcommand {
         program.use(hashes);
         timings.reached("the options are read");
         var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
-        if (inputFrom != null) {
+        boolean mayRepeatSettings = program.hasSeveralSettings()
+                && (twinOf != null || !booking.key().isEmpty());
+        if (inputFrom != null || mayRepeatSettings) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
-                program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
+                if (inputFrom != null) {
+                    program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
+                }
+                if (mayRepeatSettings) {
+                    orderSettingsAsBefore(booking, client);
+                }
                 return submit(Candidate.toSubmit(program), booking, client, hashes);
             }
         }
@@ -113,6 +121,21 @@ final class SubmitCommand extends Subcommand {
         } finally {
             program.passedCode().cancel(false);
         }
+    }
+
+    private void orderSettingsAsBefore(RunOptions booking, ClusterClient client) {
+        Optional<RunStatus> earlier = twinOf == null
+                ? runWithKey(booking, client)
+                : Optional.of(RunOption.naming(twinOf).find(client.status()));
+        earlier.flatMap(run -> client.fetchUnlessGone(run.origin().inputs()))
+                .ifPresent(recorded -> program.orderSettingsAs(
+                        StoredBlobs.inputHashes(recorded).settings()));
+    }
+
+    private static Optional<RunStatus> runWithKey(RunOptions booking, ClusterClient client) {
+        return client.status().runs().stream()
+                .filter(run -> run.origin().booking().hasKey(booking.key()))
+                .findFirst();
     }
 
     /** The results of a run that has stopped short depend on when it did, so they are no input. */
@@ -156,10 +179,7 @@ final class SubmitCommand extends Subcommand {
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
         if (out != null && !booking.key().isEmpty()) {
-            out.mayHold(client.status().runs().stream()
-                    .filter(run -> run.origin().booking().hasKey(booking.key()))
-                    .flatMap(run -> client.results(run.id()).stream())
-                    .toList());
+            runWithKey(booking, client).map(run -> client.results(run.id())).ifPresent(out::mayHold);
         }
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());

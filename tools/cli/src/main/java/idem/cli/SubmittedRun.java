@@ -112,6 +112,7 @@ final class SubmittedRun {
      * returns, all the results and the manifest are on this side's disk.
      */
     End follow(@Nullable OutOption out, ManifestOption manifest, PrintWriter err) throws IOException {
+        manifest.belongTo(identity);
         RunStatus status;
         try (var _ = new ProgressLine(err, () -> news);
                 Downloads downloads = new Downloads(client)) {

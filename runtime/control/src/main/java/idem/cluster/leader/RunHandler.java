@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Keys;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
@@ -118,26 +119,13 @@ final class RunHandler {
 
     /** The run may be that of an earlier submission with the same key. */
     private static Reply replyTo(Request.Submit submit, RunRecord run) {
-        Origin asked = submit.origin();
-        Origin known = run.origin();
-        // The hashes below are only a client's word, so nobody is handed another's run as its own.
-        if (!known.submitter().isEmpty()
-                && !known.submitter().equals(asked.submitter())
-                && !asked.checks().isTwin()) {
-            return new Reply.KeyTaken("the key " + asked.booking().key() + " belongs to run " + run.id() + ", which "
-                    + known.submitter() + " submitted; give this run a key of its own");
-        }
-        if (asked.checks().confirm() && !known.checks().confirm()) {
-            return new Reply.KeyTaken("the key " + asked.booking().key() + " belongs to run " + run.id()
-                    + ", which was submitted without --confirm; give this run a key of its own");
-        }
-        boolean sameCode = known.hasProgramOf(asked);
-        boolean sameInput = known.inputs().sha256().equals(asked.inputs().sha256());
-        return run.identity().equals(submit.identity()) || (sameCode && sameInput)
-                ? new Reply.Submitted(run.id())
-                : new Reply.KeyTaken(
-                        "the key " + asked.booking().key() + " belongs to run " + run.id() + ", which has another "
-                                + (sameCode ? "input" : "program") + "; give this run a key of its own");
+        boolean isResent = run.identity().equals(submit.identity())
+                && (run.origin().submitter().isEmpty()
+                        || run.origin().submitter().equals(submit.origin().submitter()));
+        return Keys.objectionTo(submit.origin(), run)
+                .filter(_ -> !isResent)
+                .<Reply>map(Reply.KeyTaken::new)
+                .orElseGet(() -> new Reply.Submitted(run.id()));
     }
 
     private static CompletableFuture<Reply> explain(Throwable failure) {

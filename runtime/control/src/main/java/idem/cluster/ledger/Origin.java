@@ -32,7 +32,8 @@ public record Origin(
         @Tag(7) long submittedAtMillis,
         @Tag(20) RunOptions booking,
         @Tag(40) List<EarlierBuild> earlierBuilds,
-        @Tag(50) String submitter) {
+        @Tag(50) String submitter,
+        @Tag(60) ProgramDigest digest) {
 
     /** A build on which the run could not go on, and how many {@code results} it had saved by then. */
     public record EarlierBuild(
@@ -48,6 +49,7 @@ public record Origin(
 
     public Origin {
         booking = Objects.requireNonNullElse(booking, RunOptions.NONE);
+        digest = Objects.requireNonNullElse(digest, ProgramDigest.UNKNOWN);
     }
 
     public Origin(
@@ -70,7 +72,18 @@ public record Origin(
             String build,
             long submittedAtMillis,
             RunOptions booking) {
-        this(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, List.of(), "");
+        this(
+                name,
+                jar,
+                codeSha256,
+                inputs,
+                jdk,
+                build,
+                submittedAtMillis,
+                booking,
+                List.of(),
+                "",
+                ProgramDigest.UNKNOWN);
     }
 
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
@@ -103,13 +116,15 @@ public record Origin(
         return Build.idOf(build);
     }
 
-    /** Says whether a submission is of this program. Each build rewrites classes in its own way, so between builds only the jars can tell. */
+    /** Says whether a submission is surely of this program. The rewritten classes tell only within a build. */
     public boolean hasProgramOf(Origin submitted) {
         return Stream.concat(Stream.of(asEarlierBuild(0)), earlierBuilds.stream())
                 .filter(known -> known.build.equals(submitted.build))
                 .findFirst()
                 .map(known -> known.codeSha256.equals(submitted.codeSha256))
-                .orElseGet(() -> name.equals(submitted.name) && jar.sha256().equals(submitted.jar.sha256()));
+                .orElseGet(() -> codeSha256.equals(submitted.codeSha256)
+                        || (digest.isKnown() && digest.classFilesSha256().equals(submitted.digest.classFilesSha256()))
+                        || (submitted.digest.isAllInJar() && jar.sha256().equals(submitted.jar.sha256())));
     }
 
     public Origin withBlobs(UnaryOperator<BlobRef> change) {
@@ -123,18 +138,26 @@ public record Origin(
                 submittedAtMillis,
                 booking,
                 earlierBuilds,
-                submitter);
+                submitter,
+                digest);
     }
 
     public Origin submittedBy(String who) {
-        return new Origin(name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, earlierBuilds, who);
+        return new Origin(
+                name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, earlierBuilds, who, digest);
+    }
+
+    public Origin with(ProgramDigest known) {
+        return new Origin(
+                name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, earlierBuilds, submitter, known);
     }
 
     /** Returns the origin of a twin that a node has wired for the run which has this one, and this identity. */
     public Origin ofTwin(String identity, Rewiring twin) {
         RunOptions options = RunOptions.NONE.with(checks().ofTwin(identity));
         return new Origin(name, jar, twin.codeSha256(), inputs, twin.jdk(), twin.build(), submittedAtMillis, options)
-                .submittedBy(submitter);
+                .submittedBy(submitter)
+                .with(digest);
     }
 
     Origin after(Rewiring next, int savedResults) {
@@ -150,7 +173,8 @@ public record Origin(
                 submittedAtMillis,
                 booking,
                 earlier,
-                submitter);
+                submitter,
+                digest);
     }
 
     private EarlierBuild asEarlierBuild(int savedResults) {

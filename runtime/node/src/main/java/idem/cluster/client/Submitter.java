@@ -3,6 +3,7 @@ package idem.cluster.client;
 import idem.cluster.ledger.Builds;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
@@ -88,14 +89,15 @@ final class Submitter {
                     inputHashes,
                     uploads,
                     (storedJar, storedHashes) -> new Origin(
-                            name,
-                            storedJar,
-                            Origin.codeSha256Of(program),
-                            storedHashes,
-                            Runtime.version().toString(),
-                            Build.describe(),
-                            System.currentTimeMillis(),
-                            booking));
+                                    name,
+                                    storedJar,
+                                    Origin.codeSha256Of(program),
+                                    storedHashes,
+                                    Runtime.version().toString(),
+                                    Build.describe(),
+                                    System.currentTimeMillis(),
+                                    booking)
+                            .with(ProgramDigest.of(program.originals(), jar)));
         }
     }
 

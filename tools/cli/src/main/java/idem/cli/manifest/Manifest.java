@@ -87,6 +87,23 @@ public record Manifest(
         return words;
     }
 
+    /**
+     * Says whether a later record of the same run is only what is left of this one, as it is once the disks with the receipt, the
+     * input's hashes or some results are gone.
+     */
+    public boolean outweighs(Manifest later) {
+        boolean hasAll = results.entrySet().containsAll(later.results.entrySet())
+                && provenance
+                        .inputs()
+                        .entrySet()
+                        .containsAll(later.provenance.inputs().entrySet())
+                && (account != null || later.account == null)
+                && checks.containsAll(later.checks);
+        boolean hasMore = (later.account == null && (account != null || results.size() > later.results.size()))
+                || (later.provenance.inputs().isEmpty() && !provenance.inputs().isEmpty());
+        return hasAll && hasMore;
+    }
+
     public boolean hasTapes() {
         return checks.contains(AUDIT);
     }
