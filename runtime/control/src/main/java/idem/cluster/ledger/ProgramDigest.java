@@ -24,7 +24,7 @@ public record ProgramDigest(
     /** Of a run that version 0.2.0 or an earlier one has recorded. */
     public static final ProgramDigest UNKNOWN = new ProgramDigest("", false);
 
-    /** @param jar empty for a bundled example */
+    /** Takes no bytes for the jar of a bundled example. */
     public static ProgramDigest of(Originals originals, byte[] jar) {
         byte[] entry = originals.entryClass().getBytes(StandardCharsets.UTF_8);
         return new ProgramDigest(
