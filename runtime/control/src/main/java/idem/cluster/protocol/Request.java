@@ -7,6 +7,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
@@ -264,8 +265,8 @@ public sealed interface Request {
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
-    /** Adds what a recovery found of a run. One that the ledger lacks goes back to the queue, if it was {@code queued}. */
-    record Restore(RunListing run, @Nullable RunState queued) implements ForLeader {
+    /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
+    record Restore(RunListing run, @Nullable RunStart start) implements ForLeader {
         public Restore(RunListing run) {
             this(run, null);
         }

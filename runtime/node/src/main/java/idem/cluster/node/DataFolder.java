@@ -7,6 +7,7 @@ import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.input.ChunkCache;
+import idem.cluster.ledger.RunStarts;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.BadSetupException;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
+ * starts     see {@link StartsFile}; mirrored
  * changes    see {@link idem.cluster.access.ChangeLog}
  * revoked    see {@link idem.cluster.transport.Revocations}
  * control/   a folder for each replica, and the reserve
@@ -169,6 +172,21 @@ final class DataFolder implements AutoCloseable {
         return ResultIndex.open(indexIn(root), new DurableFiles(blobs()));
     }
 
+    /** Notes how to start the runs that the replicas have as running. Call it before they open, since they may be from a backup. */
+    void keepStarts(ResultIndex index) {
+        var file = new StartsFile(root);
+        RunStarts starts = file.readWith(OfflineVoterReader.readAll(control()));
+        index.spare(starts);
+        try {
+            file.keep(starts, index);
+        } catch (IOException e) {
+            LOG.warn(
+                    "if {} is from a backup, its runs may be unable to compute lost results again: {}",
+                    root,
+                    e.toString());
+        }
+    }
+
     /** A folder that has lost its generation is in the first, and follows the first node of a later one that it meets. */
     ClusterGeneration generation() throws IOException {
         return MirroredFile.readUnlessLost(root.resolve("era"))
@@ -207,10 +225,13 @@ final class DataFolder implements AutoCloseable {
     private void setReplicasAside() throws IOException {
         VoterFolders.giveUpReserve(control());
         ResultIndex index = openIndex();
-        for (OfflineVoterReader replica : OfflineVoterReader.readAll(control())) {
+        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(control());
+        for (OfflineVoterReader replica : replicas) {
             index.keep(replica.runs());
             index.keepLastRun(replica.lastRun());
         }
+        var starts = new StartsFile(root);
+        starts.keep(starts.readWith(replicas), index);
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
             SealedFile.sync(root);

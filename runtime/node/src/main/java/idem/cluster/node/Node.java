@@ -117,6 +117,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Says whether the node's machine knows that its cluster has begun, whatever has become of its data folder. */
+    public static boolean clusterHasBegun(NodeSettings settings) {
+        return ClusterNotes.hasBegun(settings);
+    }
+
     /** Opens the node's folder and port, and returns. The node joins in the background, whenever it finds a leader. */
     public static Node start(NodeSettings settings) throws IOException {
         JvmSettings.require();
@@ -321,7 +326,7 @@ public final class Node implements AutoCloseable {
                     new Reply.Whereabouts(transport.generation(), member.disk()),
                     new DiskContents(
                             onDisk.runs(),
-                            onDisk.queued(),
+                            onDisk.starts(),
                             onDisk.tombstones(),
                             onDisk.copies(),
                             members,
@@ -361,6 +366,7 @@ public final class Node implements AutoCloseable {
 
         RealMachine(VoterDisk replicas) throws IOException {
             index = data.openIndex();
+            data.keepStarts(index);
             this.replicas = replicas;
         }
 
