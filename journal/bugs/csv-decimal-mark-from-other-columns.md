@@ -8,9 +8,8 @@
 
 | guess | what went wrong | now |
 | --- | --- | --- |
-| Any column shows the decimal mark. | A code, a day, a list or an address chose it. | Only the column itself does, if it holds nothing but numbers. |
+| Any column shows the decimal mark. | A code, a day, a list or an address chose it. | The column itself must show it too, and hold nothing but numbers. |
 | One setting shows another's mark. | `version;4.10` did the same, and `--set x=1.125` became 1125 beside `1,5`. | The rows of a table of keys and values show nothing. |
-| A file of one column is separated by commas. | `250.000` was 250. | Its column must show the mark, or `sep=,` must say so. |
 | Thousands may come before an exponent. | `1.234E+05` could be 1234E+05. | They may not. |
 | The comma is tried on 100 rows before the semicolon, and `sep=` is ignored. | A note such as `a,value,b` became the header, and the rows above it were lost. | The first line wins, and `sep=` is obeyed. |
 | One name proves the header and the separator. | The title `Value,,` was the header. Under `Value, EUR;Zone`, `1,5` was 1. | A title of one cell is passed over. The other cases are refused. |
@@ -19,10 +18,13 @@
 
 Evidence from the other columns that a program reads as numbers was considered and left out: it would depend on the order of reading, and so differ between a file and its splits.
 
+The first fix gave each split a mark for each column. A split's components are in its receiver's history, so that would have changed released receipts. A split now reads the file's first rows itself.
+It also refused a file of one column such as `1.125`, `2.375`. That is what `TableWriter` writes, so such a file still counts as separated by commas.
+
 **Test.** `CsvReadingsTest` reads each case whole and in splits. `SettingsOverlayTest` has the cases of `--set`.
 
 **Cost.** Some files that were read rightly by luck are now refused: those without commas as separators in which a column has only numbers such as `12.345`.
-A run of 0.2.0 that read such a file, or whose `--set` added a second row for a key, is verified only by 0.2.0. `Csv.separator` is new. No format changes.
+A run of 0.2.0 that read such a file, or whose `--set` added a second row for a key, is verified only by 0.2.0. `Csv.separator` is new. No format changes. A split whose fields commas don't separate reads the file's first 1,000 rows once for each column of decimals; that was not timed.
 
 **What remains.** A column that holds only things shaped like numbers is taken for numbers. If it mixes a code such as `4.10` with `250.000`, and the table's columns are not `key` and `value`,
-its bytes are those of an honest column of decimals.
+its bytes are those of an honest column of decimals. So are those of a file of one column with only `250.000` and `120.000`, and no `sep=;`.

@@ -10,7 +10,7 @@ of the file.
 
 **Fix.** `Csv` decodes the whole file strictly when it is opened, and names the line of the first bad byte. `Gzip` reads the
 members itself, and refuses a file unless they use up every byte. A file that is cut exactly between two members is still a whole
-gzip file, and nothing can tell.
+gzip file, and [only bgzip's show it](gzip-cut-between-members.md).
 
 **Test.** `CsvTest.refusesTextThatIsNotUtf8WithItsLine` and `readsAllOfAGzipFilesMembersOrRefusesIt`.
 

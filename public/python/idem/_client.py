@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -48,7 +49,8 @@ class Client:
         `key` already, this returns that run, so a retry is safe.
         `confirm` says whether a twin must compute each result too; the default is the cluster's. `audit` keeps every object's requests.
         """
-        flags = ["--detach", *(f"--set={row}={text}" for row, text in as_text(settings or {}).items())]
+        given = settings or {}
+        flags = ["--detach", *(f"--set={row}={_with_one_reading(given[row], text)}" for row, text in as_text(given).items())]
         if confirm is not None:
             flags.append("--confirm" if confirm else "--no-confirm")
         if audit:
@@ -144,6 +146,11 @@ def as_text(settings: Mapping[str, Setting]) -> dict[str, str]:
         if value is None:
             raise BadInputError(f"the setting {row!r} is None; give it a value, or leave it out")
     return {row: str(value).lower() if isinstance(value, bool) else str(value) for row, value in settings.items()}
+
+
+def _with_one_reading(value: Setting, text: str) -> str:
+    """Beside decimal commas, 1.125 could be a thousand. With an exponent it can't, and it keeps its digits."""
+    return text + "e0" if not isinstance(value, str) and re.fullmatch(r"-?[1-9]\d{0,2}\.\d{3}", text) else text
 
 
 def _word(value: object) -> str:

@@ -54,6 +54,12 @@ class ClientTest(unittest.TestCase):
     def submit(self, **settings: str | int | bool) -> idem.Run:
         return self.client.submit(JAR, entry="Pricing", settings=settings)
 
+    def test_a_number_has_one_reading_beside_decimal_commas(self) -> None:
+        cases: list[tuple[float | str, str]] = [(1.125, "1.125e0"), (0.125, "0.125"), ("1.125", "1.125")]
+        for note, written in cases:
+            run = self.client.submit(JAR, entry="Pricing", settings={"note": note})
+            self.assertEqual(run.wait(out=self.folder / written).files["note.txt"].read_text(), written)
+
     def test_one_process_submits_waits_lists_and_reads_logs(self) -> None:
         note = 'Zürich, "Q3" = 東京 ${HOME}'
         run = self.client.submit(JAR, entry="Pricing", settings={"shares": 4, "note": note}, name="-Q3", key="q3")

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * InvalidInputException} with the file and the line.
  */
 public final class Csv extends Table {
-    private static final String NOT_SAMPLED = "";
+    private static final byte NOT_SAMPLED = 0;
 
     /** From here on, a spreadsheet saves a whole number with an exponent, and only its first digits. */
     private static final BigDecimal SHORTENED_BY_SPREADSHEETS = new BigDecimal("1e11");
@@ -29,16 +29,18 @@ public final class Csv extends Table {
     private final CsvScanner rows;
     private final int width;
     private final boolean commaSeparated;
-    private String decimalMarks;
+    private final byte[] columnMarks;
+    private byte decimalMark;
     private long row;
 
-    private Csv(InputFile file, CsvHeader header, CsvScanner rows, String decimalMarks, long firstRow) {
+    private Csv(InputFile file, CsvHeader header, CsvScanner rows, byte decimalMark, long firstRow) {
         super(file, header.columns());
         this.header = header;
         this.rows = rows;
         this.width = header.columns().size();
-        this.commaSeparated = header.separator() == ',' && (width > 1 || header.declared());
-        this.decimalMarks = decimalMarks;
+        this.commaSeparated = header.separator() == ',';
+        this.columnMarks = new byte[width];
+        this.decimalMark = decimalMark;
         this.row = firstRow - 1;
     }
 
@@ -66,7 +68,7 @@ public final class Csv extends Table {
 
     static Csv part(CsvSplit split) {
         CsvScanner rows = split.header().scanner(split.file(), split.start(), split.end(), split.linesBefore());
-        return new Csv(split.file(), split.header(), rows, split.decimalMarks(), split.firstRow());
+        return new Csv(split.file(), split.header(), rows, split.decimalMark(), split.firstRow());
     }
 
     /** Only a pass from the start can tell a line's end from a line break within quotes. */
@@ -83,7 +85,7 @@ public final class Csv extends Table {
                 return splits;
             }
             splits.add(
-                    new CsvSplit(file, header, decimalMarks(), start, rows.position(), linesBefore, firstRow, count));
+                    new CsvSplit(file, header, markOfFile(), start, rows.position(), linesBefore, firstRow, count));
         }
     }
 
@@ -126,7 +128,7 @@ public final class Csv extends Table {
 
     @Override
     Table fork() {
-        return new Csv(file, header, rows.fork(), decimalMarks, row + 1);
+        return new Csv(file, header, rows.fork(), decimalMark, row + 1);
     }
 
     @Override
@@ -236,18 +238,25 @@ public final class Csv extends Table {
         return invalid("expected " + width + " fields, found " + rows.fields() + " in " + quoted(line) + advice);
     }
 
+    /**
+     * {@return the mark that a column shows, unless another contradicts it} In a table of keys and values, each row holds
+     * another kind of thing, so none shows how another is written.
+     */
     private byte decimalMark(int field) {
-        return (byte) decimalMarks().charAt(field);
+        if (columnMarks[field] == NOT_SAMPLED) {
+            boolean shown = markOfFile() != NumberStyle.UNKNOWN
+                    && !(has("key") && has("value"))
+                    && NumberStyle.markOf(header.rowsBelow(file), field) == decimalMark;
+            columnMarks[field] = shown ? decimalMark : NumberStyle.UNKNOWN;
+        }
+        return columnMarks[field];
     }
 
-    /** In a table of keys and values, each row holds another kind of thing, so none shows how another is written. */
-    private String decimalMarks() {
-        if (decimalMarks.isEmpty()) {
-            decimalMarks = has("key") && has("value")
-                    ? NumberStyle.noMarks(width)
-                    : NumberStyle.marksOf(header.rowsBelow(file), width);
+    private byte markOfFile() {
+        if (decimalMark == NOT_SAMPLED) {
+            decimalMark = NumberStyle.markOf(header.rowsBelow(file), NumberStyle.ALL_COLUMNS);
         }
-        return decimalMarks;
+        return decimalMark;
     }
 
     /** {@return whether a field begins with an ASCII character that can be seen} */

@@ -6,18 +6,17 @@ import java.util.stream.IntStream;
 /**
  * The row that names a CSV file's columns, and what it shows of how the file was saved.
  *
- * @param declared whether a first line such as {@code sep=;} names the separator
  * @param spaced whether spaces follow its separators, in which case no field's leading spaces count
  * @param end where in the file it ends, on {@code lastLine}
  */
 record CsvHeader(
-        List<String> columns, byte separator, boolean declared, boolean spaced, long line, long lastLine, long end) {
-    static CsvHeader of(CsvScanner row, byte separator, boolean declared) {
+        List<String> columns, byte separator, boolean spaced, long line, long lastLine, long end) {
+    static CsvHeader of(CsvScanner row, byte separator) {
         List<String> columns =
                 IntStream.range(0, row.fields()).mapToObj(row::text).toList();
         boolean spaced =
                 columns.size() > 1 && IntStream.range(1, columns.size()).allMatch(row::followsSpace);
-        return new CsvHeader(columns, separator, declared, spaced, row.line(), row.linesPassed(), row.position());
+        return new CsvHeader(columns, separator, spaced, row.line(), row.linesPassed(), row.position());
     }
 
     /** {@return a scanner of the rows in a range of the file} */

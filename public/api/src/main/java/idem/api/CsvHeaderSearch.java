@@ -56,7 +56,7 @@ final class CsvHeaderSearch {
         }
         long start = preamble.group().getBytes(UTF_8).length;
         for (byte separator : (declared == null ? SEPARATORS : declared).getBytes(UTF_8)) {
-            scan(new CsvScanner(file, start, file.size(), lines, separator, true, 1), separator, declared != null);
+            scan(new CsvScanner(file, start, file.size(), lines, separator, true, 1), separator);
         }
         if (candidates.isEmpty()) {
             throw noHeader();
@@ -66,11 +66,11 @@ final class CsvHeaderSearch {
         return required.size() > 1 ? header : withFittingSeparator(header);
     }
 
-    private void scan(CsvScanner rows, byte separator, boolean declared) {
+    private void scan(CsvScanner rows, byte separator) {
         int mostAbove = required.isEmpty() ? 0 : MAX_ROWS_ABOVE;
         try {
             for (int above = 0; above <= mostAbove && rows.linesPassed() < lastLine && rows.next(); above++) {
-                CsvHeader row = CsvHeader.of(rows, separator, declared);
+                CsvHeader row = CsvHeader.of(rows, separator);
                 if (rows.fields() > 1 && row.columns().stream().noneMatch(column -> column.contains("\""))) {
                     divisions.add(new Division(row.line(), separator, rows.fields(), row.rowsBelow(file)));
                 }

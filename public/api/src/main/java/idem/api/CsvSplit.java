@@ -4,7 +4,7 @@ package idem.api;
 record CsvSplit(
         InputFile file,
         CsvHeader header,
-        String decimalMarks,
+        byte decimalMark,
         long start,
         long end,
         long linesBefore,

@@ -1,7 +1,5 @@
 package idem.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,8 +9,10 @@ final class NumberStyle {
     static final byte POINT = '.';
     static final byte COMMA = ',';
 
-    /** A column's first rows show neither decimal mark, or both. No field can hold this byte, which is not UTF-8. */
+    /** The first rows show neither decimal mark, or both. No field can hold this byte, which is not UTF-8. */
     static final byte UNKNOWN = -1;
+
+    static final int ALL_COLUMNS = -1;
 
     private static final int SAMPLED_ROWS = 1_000;
     private static final int MAX_CHARS = 1_100;
@@ -23,36 +23,31 @@ final class NumberStyle {
     private NumberStyle() {}
 
     /**
-     * {@return a character for each column: the decimal mark of its first numbers that have only one reading} Only a
-     * column of nothing but numbers shows a mark, and only for itself, since 4.10 may also be a code, a version or a day.
-     * If two columns disagree, neither is trusted.
+     * {@return the decimal mark of the numbers in the first rows that can be read in only one way} A column shows one only
+     * if it has nothing but numbers, since 4.10 may also be a code, a version or a day.
+     *
+     * @param column its place, or {@link #ALL_COLUMNS}
      */
-    static String marksOf(CsvScanner rows, int width) {
-        boolean[] notPoint = new boolean[width];
-        boolean[] notComma = new boolean[width];
+    static byte markOf(CsvScanner rows, int column) {
+        boolean notPoint = false;
+        boolean notComma = false;
         try {
-            for (int row = 0; row < SAMPLED_ROWS && rows.next() && rows.fields() == width; row++) {
-                for (int field = 0; field < width; field++) {
+            for (int row = 0; row < SAMPLED_ROWS && rows.next(); row++) {
+                int end = column == ALL_COLUMNS ? rows.fields() : Math.min(column + 1, rows.fields());
+                for (int field = Math.max(0, column); field < end; field++) {
                     String text = rows.text(field);
-                    if (!MISSING.matcher(text).matches()) {
-                        notPoint[field] |= plain(text, POINT).isEmpty();
-                        notComma[field] |= plain(text, COMMA).isEmpty();
+                    boolean withPoint = plain(text, POINT).isPresent();
+                    boolean withComma = plain(text, COMMA).isPresent();
+                    if (withPoint || withComma || (field == column && !MISSING.matcher(text).matches())) {
+                        notPoint |= !withPoint;
+                        notComma |= !withComma;
                     }
                 }
             }
         } catch (InvalidInputException _) {
             // The broken row is refused when the cursor gets there.
         }
-        byte[] marks = new byte[width];
-        for (int field = 0; field < width; field++) {
-            marks[field] = notPoint[field] == notComma[field] ? UNKNOWN : notComma[field] ? POINT : COMMA;
-        }
-        String shown = new String(marks, ISO_8859_1);
-        return shown.indexOf(POINT) >= 0 && shown.indexOf(COMMA) >= 0 ? noMarks(width) : shown;
-    }
-
-    static String noMarks(int width) {
-        return Character.toString(Byte.toUnsignedInt(UNKNOWN)).repeat(width);
+        return notPoint == notComma ? UNKNOWN : notComma ? POINT : COMMA;
     }
 
     /** {@return the number as Java writes it, if {@code text} is one whose decimal mark is {@code mark}} */

@@ -21,7 +21,6 @@ class CsvReadingsTest {
             key;value/nversion;4.10/nlimit;250.000                ! t.csv:3: value is "250.000"
             Key;Value/nrate;1,5/nfactor;1.125                     ! t.csv:3: value is "1.125"
             name;value/nlimit;250.000/nversion;4.10/nzone;north   ! t.csv:2: value is "250.000"
-            value/n250.000/n120.000                               ! t.csv:2: value is "250.000"
             sep=;/nvalue/n250.000                                 ! t.csv:3: value is "250.000"
             Value, EUR;Zone/n1,5;north/n2,5;south                 ! t.csv:1: either "," or ";" could separate the fields
             Sum of,Value,/nvalue,id,name/n1,2,a                   ! t.csv:1: either this line or line 2 could be the header
@@ -34,12 +33,13 @@ class CsvReadingsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
-            zone;value/n4.10;250.000/nsouth;1,5          ! [250000.0, 1.5]
-            zone;value/n4.10;250.000/nsouth;1.000.000    ! [250000.0, 1000000.0]
-            perils;value/n1,2;1.250/nall;0.5             ! [1.25, 0.5]
             key;value/nrate;1,5/nfactor;0.125            ! [1.5, 0.125]
             id;value/n1;1,5/n2;1.234E+05                 ! [1.5, 123400.0]
-            value/n1.250/n0.500                          ! [1.25, 0.5]
+            value/n1.125/n2.375                          ! [1.125, 2.375]
+            zone;value/nnorth;250.000/nsouth;1,5         ! [250000.0, 1.5]
+            zone;value/nnorth;250.000/nsouth;1.000.000   ! [250000.0, 1000000.0]
+            zone;value/n4.10;1.250/nsouth;0.5            ! [1.25, 0.5]
+            zone;value/n4.10;2,5                         ! [2.5]
             sep=,/nvalue/n1.250                          ! [1.25]
             sep=;/nvalue/n1,5                            ! [1.5]
             "sep=,"/nvalue,a;b/n1,2;3                    ! [1.0]
@@ -73,6 +73,14 @@ class CsvReadingsTest {
     @Test
     void aCommaInAColumnsNameIsNoSeparatorIfTheRowsLackIt() {
         assertThat(Table.open(file("Zone;Loss, net/nnorth;2")).columns()).containsExactly("Zone", "Loss, net");
+    }
+
+    /** A split's components are in the history of the object that gets it, and so in released receipts. */
+    @Test
+    void aSplitIsTheValueThatItWasInTheLastRelease() {
+        assertThat(Table.splits(file("sep=;/nzone;value/n4.10;7"), 1).getFirst().toString())
+                .endsWith("header=CsvHeader[columns=[zone, value], separator=59, spaced=false, line=2, lastLine=2,"
+                        + " end=17], decimalMark=46, start=17, end=23, linesBefore=2, firstRow=0, rows=1]");
     }
 
     private static double[] whole(String text) {

@@ -199,6 +199,22 @@ class CsvTest {
     }
 
     @Test
+    void refusesAFileOfBgzipsThatLacksItsEndMarker() throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        for (String rows : new String[] {"a\n40\n", "60\n", "", "80\n", ""}) {
+            byte[] plain = zip(rows);
+            plain[3] = 4;
+            file.write(plain, 0, 10);
+            file.writeBytes(new byte[] {6, 0, 'B', 'C', 2, 0, (byte) (plain.length + 7), 0});
+            file.write(plain, 10, plain.length - 10);
+            if (!rows.isEmpty()) {
+                assertNotWhole(file.toByteArray());
+            }
+        }
+        assertThat(openZipped(file.toByteArray()).remainingRows()).isEqualTo(3);
+    }
+
+    @Test
     void readsAGzipHeaderWithEveryOptionalField() throws IOException {
         byte[] plain = zip("a\n40\n");
         ByteBuffer full = ByteBuffer.allocate(plain.length + 10).order(ByteOrder.LITTLE_ENDIAN);

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.parquet.bytes.BytesUtils;
@@ -72,6 +73,7 @@ final class Footers {
             leaves += skipLeaves(column, schema);
         }
         require(!schema.hasNext());
+        require(!CREATED_BY.equals(metadata.getCreated_by()) || isAsWritten(metadata, fields, footer));
 
         List<RowGroup> groups = new ArrayList<>();
         long rows = 0;
@@ -121,6 +123,15 @@ final class Footers {
         BytesUtils.writeIntLittleEndian(end, end.size());
         end.writeBytes(MAGIC.getBytes(US_ASCII));
         return end.toByteArray();
+    }
+
+    /** A footer has no checksum. But our own says each type twice, and has nothing that its reader would pass over. */
+    private static boolean isAsWritten(FileMetaData metadata, List<Field> fields, byte[] footer) throws IOException {
+        ByteArrayOutputStream again = new ByteArrayOutputStream();
+        Util.writeFileMetaData(metadata, again);
+        return Arrays.equals(again.toByteArray(), footer)
+                && metadata.getSchema().subList(1, metadata.getSchemaSize())
+                        .equals(fields.stream().map(Schemas::elementOf).toList());
     }
 
     private static Chunk chunk(InputFile file, Field field, ColumnChunk chunk, long rows) throws IOException {

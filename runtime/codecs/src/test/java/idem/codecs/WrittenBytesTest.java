@@ -11,6 +11,10 @@ import idem.api.Table;
 import idem.api.TableWriter;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import idem.api.InvalidInputException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -100,6 +104,35 @@ class WrittenBytesTest {
         assertThat(rows.texts("a")).isEqualTo(texts);
         assertThat(String.join("", rows.texts("b"))).isEqualTo("7".repeat(10_000));
         assertThat(String.join("", rows.texts("c"))).isEmpty();
+    }
+
+    /** No checksum covers the pages' headers or the footer. */
+    @Test
+    void noChangedBitIsReadAsAnotherValue() {
+        TableWriter table = Sample.writer("t.parquet");
+        IntStream.range(0, 200).forEach(row -> Sample.addRow(table, row));
+        byte[] bytes = table.finish();
+        List<String> columns = Table.open(InputFile.of("t.parquet", bytes)).columns();
+        List<List<String>> written = textsOf(bytes, columns);
+        int footer = bytes.length - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8) - 8;
+        List<Integer> misread = new ArrayList<>();
+        for (int bit = 0; bit < bytes.length * Byte.SIZE; bit += bit < footer * Byte.SIZE ? 7 : 1) {
+            byte[] damaged = bytes.clone();
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            try {
+                if (!textsOf(damaged, columns).equals(written)) {
+                    misread.add(bit);
+                }
+            } catch (InvalidInputException refused) {
+                assertThat(refused).hasMessageStartingWith("t.parquet");
+            }
+        }
+        assertThat(misread).isEmpty();
+    }
+
+    private static List<List<String>> textsOf(byte[] parquet, List<String> columns) {
+        Table rows = Table.open(InputFile.of("t.parquet", parquet));
+        return columns.stream().map(column -> List.of(rows.texts(column))).toList();
     }
 
     @Test

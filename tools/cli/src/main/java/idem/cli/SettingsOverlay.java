@@ -68,7 +68,11 @@ final class SettingsOverlay implements RandomAccessInput {
         List<String> columns = List.of(KEY, VALUE);
         List<Map<String, String>> rows = new ArrayList<>();
         Map<String, Map<String, String>> wanted = new LinkedHashMap<>();
-        settings.forEach((key, value) -> wanted.put(key.strip(), Map.of(KEY, key, VALUE, value)));
+        settings.forEach((key, value) -> {
+            if (wanted.put(key.strip(), Map.of(KEY, key, VALUE, value)) != null) {
+                throw CommandException.badUsage("--set names " + key.strip() + " twice; give it once");
+            }
+        });
         Map<String, Map<String, String>> unused = new LinkedHashMap<>(wanted);
         Map<String, InvalidInputException> misspelt = new HashMap<>();
         char separator = ',';

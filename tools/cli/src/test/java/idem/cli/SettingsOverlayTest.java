@@ -51,6 +51,12 @@ class SettingsOverlayTest {
     }
 
     @Test
+    void twoKeysForOneRowAreRefused() {
+        assertThatThrownBy(() -> new SettingsOverlay(MemoryInput.EMPTY, Map.of("seed", "1", " seed", "2")))
+                .hasMessageContaining("--set names seed twice");
+    }
+
+    @Test
     void aTitleDoesNotChooseTheSeparator() {
         assertThat(merged(Map.of("settings.csv", "Each key, and its value\nkey;value\nlimit;250.000\n"), "seed", "7"))
                 .isEqualTo("key;value\nlimit;250.000\nseed;7\n");

@@ -21,6 +21,9 @@ public final class Gzip {
     private static final int RESERVED = 0xe0;
     private static final int TIME_AND_SYSTEM_BYTES = 6;
 
+    /** How the extra field of bgzip begins: "BC", and a length of 2. */
+    private static final int BGZIP_FIELD = 0x0002_4342;
+
     /** Gives the zipped bytes, and never fewer than were asked for. */
     @FunctionalInterface
     public interface Source {
@@ -40,6 +43,9 @@ public final class Gzip {
     private final ByteBuffer window = ByteBuffer.allocate(1 << 16).limit(0);
     private final CRC32 checksum = new CRC32();
     private long windowEnd;
+
+    /** Of the writers of several members, only bgzip marks the end, with an empty one. */
+    private boolean awaitsEndMarker;
 
     private final Sink content;
     private final byte[] piece = new byte[1 << 18];
@@ -68,6 +74,7 @@ public final class Gzip {
                 gzip.skipHeader();
                 gzip.inflate();
             } while (gzip.window.hasRemaining() || gzip.windowEnd < zippedBytes);
+            require(!gzip.awaitsEndMarker);
         } catch (DataFormatException _) {
             throw new InvalidInputException(name, "this is not a whole gzip file");
         }
@@ -80,9 +87,10 @@ public final class Gzip {
         int flags = number(1);
         require((flags & RESERVED) == 0);
         skip(TIME_AND_SYSTEM_BYTES);
-        if ((flags & HAS_EXTRA) != 0) {
-            skip(number(2));
-        }
+        int extra = (flags & HAS_EXTRA) == 0 ? 0 : number(2);
+        int first = Math.min(extra, Integer.BYTES);
+        awaitsEndMarker = number(first) == BGZIP_FIELD;
+        skip(extra - first);
         for (int texts = Integer.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
             texts -= number(1) == 0 ? 1 : 0;
         }
@@ -106,6 +114,7 @@ public final class Gzip {
             }
             require((int) checksum.getValue() == number(4));
             require((int) inflater.getBytesWritten() == number(4));
+            awaitsEndMarker &= inflater.getBytesWritten() > 0;
         }
     }
 
