@@ -7,7 +7,6 @@ import idem.engine.run.Phase;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,35 +23,33 @@ final class ArchiveCommand extends ClientCommand {
 
     @Override
     int call(ClusterClient client) throws IOException {
-        Archiver archiver = archive.orThatOf(cluster)
+        Archiver archiver = archive.orThatOf(cluster, client)
                 .orElseThrow(() -> CommandException.badUsage("this cluster has no archive; name one with --archive"));
         List<RunStatus> runs = chosen(client);
-        List<Long> added = new ArrayList<>();
-        List<Long> failed = new ArrayList<>();
+        List<Archiver.Archived> archived = new ArrayList<>();
+        List<RunStatus> failed = new ArrayList<>();
         for (RunStatus run : runs) {
             try {
-                if (archiver.add(client, run, stderr())) {
-                    added.add(run.id());
-                }
+                archived.add(archiver.add(client, run, stderr()));
             } catch (CommandException | IOException e) {
                 // A lost result or a damaged entry must not keep all later runs out. A store that is down would fail
                 // each of them, slowly.
                 archiver.archive().requireReachable();
                 Errors.say(stderr(), "run " + run.id() + " is not archived: " + Errors.describe(e));
-                failed.add(run.id());
+                failed.add(run);
             }
         }
-        archiver.report(
-                client,
-                runs.stream()
-                        .filter(run -> !failed.contains(run.id()))
-                        .map(RunStatus::identity)
-                        .collect(Collectors.toSet()),
-                stderr());
+        archiver.report(client, archived, failed, stderr());
+        List<Long> added = archived.stream()
+                .filter(Archiver.Archived::wasAdded)
+                .map(one -> one.run().id())
+                .toList();
         json.print(
                 "runs added to " + archiver.archive().store() + ": " + added.size() + "; there already: "
-                        + (runs.size() - added.size() - failed.size()),
-                new Json().put("added", added).put("failed", failed));
+                        + (archived.size() - added.size()),
+                new Json()
+                        .put("added", added)
+                        .put("failed", failed.stream().map(RunStatus::id).toList()));
         return failed.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
 
@@ -65,6 +62,10 @@ final class ArchiveCommand extends ClientCommand {
         }
         RunOption run = RunOption.naming(name);
         RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        if (found.origin().checks().isTwin()) {
+            throw CommandException.badUsage(
+                    "run " + found.id() + " is a twin, which has no results; archive the run that it confirms");
+        }
         if (found.phase() == Phase.RUNNING) {
             throw CommandException.notOver("run " + found.id() + " is not over; `idem wait` archives it when it is");
         }

@@ -9,7 +9,9 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.client.ResultsInput;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.StoredBlobs;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobRef;
@@ -18,16 +20,22 @@ import idem.verifier.MemoryInput;
 import idem.verifier.input.UnreadableInputError;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies runs from a cluster to an archive.
  *
- * @param isOfCluster whether the cluster's folder named it
+ * @param cluster see {@link ArchivedRun#cluster}
+ * @param setting by which the cluster knows this archive as its own, or null if it is another
  */
-record Archiver(Archive archive, boolean isOfCluster) {
+record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable Setting setting) {
+    /** What came of archiving a run: whether anything of it was added, and whether the archive has its input too. */
+    record Archived(RunStatus run, boolean wasAdded, boolean hasInput) {}
+
     /** Only the submitter has all of an input, so this comes before the submission. */
     void addInput(ProgramOptions program) throws IOException {
         try (var _ = new ProgressLine(program.stderr(), () -> "archiving the input in " + archive.store())) {
@@ -37,12 +45,12 @@ record Archiver(Archive archive, boolean isOfCluster) {
         }
     }
 
-    /** Archives a run that is over, and says whether the archive had lacked any of it. */
-    boolean add(ClusterClient client, RunStatus stopped, PrintWriter err) throws IOException {
-        if (archive.find(stopped.identity())
-                .filter(known -> !ArchivedRun.of(stopped).exceeds(known))
-                .isPresent()) {
-            return false;
+    /** Adds whatever the archive lacks of a run that is over, apart from its input. */
+    Archived add(ClusterClient client, RunStatus stopped, PrintWriter err) throws IOException {
+        Optional<Manifest> kept = manifestIfKept(client, stopped);
+        if (kept.isPresent()) {
+            return new Archived(
+                    stopped, false, hasInput(stopped, kept.get().provenance().inputs(), err));
         }
         Reply.Watched listing = client.listing(stopped.id());
         RunStatus run = listing.status();
@@ -54,15 +62,8 @@ record Archiver(Archive archive, boolean isOfCluster) {
             InputHashes inputs = fetchOrWarn(client, origin.inputs(), "the input's hashes of run " + run.id(), err)
                     .map(StoredBlobs::inputHashes)
                     .orElse(InputHashes.NONE);
-            List<String> lacking = archive.lackingInput(inputs.byName());
-            if (!lacking.isEmpty()) {
-                Errors.warn(
-                        err,
-                        "run " + run.id() + " was submitted without this archive, which lacks " + lacking.size()
-                                + " of its input files, such as " + lacking.getFirst() + "; see docs/archive.md");
-            }
             archive.add(
-                    ArchivedRun.of(run),
+                    ArchivedRun.of(run, cluster),
                     new Archive.Contents(listing.results(), run.unconfirmed()),
                     new ResultsInput(client, listing.results(), MemoryInput.EMPTY),
                     Manifest.of(
@@ -78,7 +79,7 @@ record Archiver(Archive archive, boolean isOfCluster) {
                                     .orElse(null)),
                     fetchOrWarn(client, origin.jar(), "the program of run " + run.id(), err)
                             .orElse(new byte[0]));
-            return true;
+            return new Archived(run, true, hasInput(run, inputs.byName(), err));
         } catch (UnreadableInputError e) {
             throw CommandException.runFailed(String.valueOf(e.getMessage()), e);
         }
@@ -86,27 +87,61 @@ record Archiver(Archive archive, boolean isOfCluster) {
 
     /** Does the same at the end of a command whose run is safe in the cluster, whatever becomes of this. */
     void addFollowed(ClusterClient client, RunStatus stopped, PrintWriter err) {
+        if (stopped.origin().checks().isTwin()) {
+            return;
+        }
         try {
-            if (!stopped.origin().checks().isTwin()) {
-                add(client, stopped, err);
-                report(client, Set.of(stopped.identity()), err);
-            }
+            report(client, List.of(add(client, stopped, err)), List.of(), err);
         } catch (IOException e) {
             throw CommandException.runFailed(
                     "run " + stopped.id() + " is over, but still needs `idem archive`: " + Errors.describe(e), e);
         }
     }
 
-    /** Lets a retention rule that awaits this archive delete some runs. If that is refused, they only stay longer. */
-    void report(ClusterClient client, Set<String> archived, PrintWriter err) {
+    /** Tells a retention rule that awaits this archive which runs are whole there, and which are not, though they may have been. */
+    void report(ClusterClient client, List<Archived> archived, List<RunStatus> failed, PrintWriter err) {
+        if (setting == null) {
+            return;
+        }
         try {
-            if (isOfCluster && client.status().retentionAwaitsArchive()) {
-                client.noteArchived(archived);
+            ClusterStatus now = client.status();
+            Map<String, Boolean> isWhole = new HashMap<>();
+            failed.forEach(run -> isWhole.put(run.identity(), false));
+            archived.forEach(one -> isWhole.put(
+                    one.run().identity(),
+                    one.hasInput() && now.doubtAboutResults(one.run()).isEmpty()));
+            if (setting.isSet() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
+                client.noteArchived(setting.id(), isWhole);
+            } else if (now.keepMs() > 0) {
+                Errors.warn(err, "the retention rule waits until an operator has run `idem cluster set --archive`");
             }
         } catch (ClusterException e) {
-            Errors.warn(
-                    err, "the retention rule was not told what is archived, and keeps it for now: " + e.getMessage());
+            Errors.warn(err, "the retention rule was not told what is archived: " + e.getMessage());
         }
+    }
+
+    /** Two records of a run that finished have the same results. Two histories may have stopped it short with different ones. */
+    private Optional<Manifest> manifestIfKept(ClusterClient client, RunStatus run) throws IOException {
+        Optional<ArchivedRun> known = archive.find(run.identity());
+        if (known.isEmpty() || ArchivedRun.of(run, cluster).exceeds(known.get())) {
+            return Optional.empty();
+        }
+        return archive.manifestIfWhole(known.get())
+                .filter(manifest -> run.phase() == Phase.FINISHED
+                        || client.results(run.id()).stream()
+                                .allMatch(result -> result.sha256()
+                                        .equals(manifest.results().get(result.name()))));
+    }
+
+    private boolean hasInput(RunStatus run, Map<String, String> hashesByName, PrintWriter err) throws IOException {
+        List<String> lacking = archive.lackingInput(hashesByName);
+        if (!lacking.isEmpty()) {
+            Errors.warn(
+                    err,
+                    "run " + run.id() + " is not whole in this archive, which lacks " + lacking.size()
+                            + " of its input files, such as " + lacking.getFirst() + "; see docs/archive.md");
+        }
+        return lacking.isEmpty();
     }
 
     /** What was lost with its disks must not keep the results out of the archive. */

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             ClusterDrainCommand.class,
             ClusterRemoveCommand.class,
             ClusterRecoverCommand.class,
+            ClusterSetCommand.class,
             ClusterIssueCommand.class,
             ClusterCertificatesCommand.class,
             ClusterRevokeCommand.class,

@@ -1,11 +1,9 @@
 package idem.cli;
 
-import idem.cli.archive.ObjectStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,13 +71,7 @@ final class ClusterInitCommand extends Subcommand {
             ClusterConfig.confirmByDefault(folder);
         }
         if (archive != null) {
-            ClusterConfig.archiveIn(
-                    folder,
-                    ObjectStore.isS3(archive)
-                            ? archive
-                            : Files.createDirectories(Path.of(archive))
-                                    .toAbsolutePath()
-                                    .toString());
+            ClusterConfig.archiveIn(folder, ArchiveOption.create(archive));
         }
         stdout().println("wrote " + folder + " (nodes: " + config.founders().size()
                 + (config.credentials() == null ? ", loopback only)" : ", mutual TLS)"));

@@ -1,7 +1,5 @@
 package idem.cli;
 
-import idem.cli.archive.ArchiveWitness;
-import idem.cli.archive.ObjectStore;
 import idem.cluster.access.Permissions;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KnownNodes;
@@ -15,8 +13,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code --cluster DIR}, the folder that says where a cluster is and lets its holder in. */
 final class ClusterOption {
@@ -26,6 +26,12 @@ final class ClusterOption {
             defaultValue = "${env:IDEM_CLUSTER:-idem-cluster}",
             description = "The cluster's folder (default: $IDEM_CLUSTER, or idem-cluster).")
     private Path folder = Path.of("");
+
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    private CommandSpec command;
+
+    private @Nullable ClusterSafeguards safeguards;
 
     Path folder() {
         return folder;
@@ -63,23 +69,32 @@ final class ClusterOption {
         return status;
     }
 
-    /** Returns the archive that the folder names, if any. */
-    Optional<ObjectStore> archive() throws IOException {
-        var _ = load();
-        return ClusterConfig.archiveOf(folder).map(place -> Setup.attempt(() -> ObjectStore.at(place)));
+    synchronized ClusterSafeguards safeguards() throws IOException {
+        if (safeguards == null) {
+            safeguards =
+                    new ClusterSafeguards(load(), folder, command.commandLine().getErr());
+        }
+        return safeguards;
     }
 
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
     ClusterClient connect(Duration patience) throws IOException, InterruptedException {
+        ClusterSafeguards witness = safeguards();
+        ClusterClient client = connectWithoutWitness(patience);
+        witness.tellThrough(client);
+        client.consult(witness);
+        return client;
+    }
+
+    /** Is for the command that replaces a witness, which may be gone. */
+    ClusterClient connectWithoutWitness(Duration patience) throws IOException, InterruptedException {
         ClusterConfig config = load();
-        Optional<ObjectStore> archive = archive();
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
             KnownNodes known = KnownNodes.forCommand(folder, config);
             client.alsoAsk(ConnectivityCheck.find(config, known.all()), known.all());
             client.whenLostAsk(known::allByNow);
             client.onStatus(known::learn);
-            archive.ifPresent(store -> client.consult(new ArchiveWitness(store, config)));
             // A command may be given a run's identity, so RunOption judges the name.
             client.leaveDoubtsToCaller();
             return client;

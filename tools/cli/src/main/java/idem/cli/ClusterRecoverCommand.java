@@ -1,7 +1,6 @@
 package idem.cli;
 
 import idem.cli.archive.ArchiveWitness;
-import idem.cli.archive.ObjectStore;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
@@ -106,13 +105,13 @@ final class ClusterRecoverCommand extends Subcommand {
 
     private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
-        Optional<ObjectStore> archive = cluster.archive();
+        ClusterSafeguards safeguards = cluster.safeguards();
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done = recovery.carryOut(submitted.lastNumber());
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
-        archive.ifPresent(store -> tell(new ArchiveWitness(store, config), status));
+        tellWitness(safeguards, status);
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()
@@ -156,10 +155,13 @@ final class ClusterRecoverCommand extends Subcommand {
                 deeds);
     }
 
-    private void tell(ArchiveWitness witness, ClusterStatus status) {
+    private void tellWitness(ClusterSafeguards safeguards, ClusterStatus status) {
         try {
-            witness.recovered(status);
-        } catch (IOException e) {
+            Optional<ArchiveWitness> witness = safeguards.witnessOf(safeguards.choiceFor(status));
+            if (witness.isPresent()) {
+                witness.get().recovered(status);
+            }
+        } catch (IOException | CommandException e) {
             Errors.warn(
                     stderr(),
                     "the archive does not know of this recovery, so recover again once it can be reached: "

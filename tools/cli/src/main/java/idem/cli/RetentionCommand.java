@@ -34,7 +34,8 @@ final class RetentionCommand extends ClientCommand {
     @Override
     int call(ClusterClient client) throws IOException {
         if (time != null) {
-            client.retain(parse(time), cluster.archive().isPresent());
+            client.retain(
+                    parse(time), cluster.safeguards().choiceOf(client).store().isPresent());
         }
         ClusterStatus status = client.status();
         long keepMs = status.keepMs();

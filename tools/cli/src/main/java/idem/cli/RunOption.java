@@ -159,7 +159,7 @@ final class RunOption {
     ArchivedRun find(Archive archive) throws IOException {
         List<ArchivedRun> named = name == null || name.matches("\\d+")
                 ? archive.runs().stream()
-                        .filter(run -> matches(run.run(), run.identity()))
+                        .filter(run -> matches(run.run(), run.identity()) && (name != null || !run.isTwin()))
                         .toList()
                 : archive.find(name).stream().toList();
         if (named.isEmpty()) {
@@ -170,7 +170,7 @@ final class RunOption {
             throw CommandException.badUsage("more than one run has had the number " + name + "; name one of "
                     + named.stream().map(ArchivedRun::identity).toList());
         }
-        return named.getLast();
+        return ArchivedRun.latest(named);
     }
 
     /** A twin is never taken for the latest run. */

@@ -135,8 +135,9 @@ final class SubmitCommand extends Subcommand {
             RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
             return confirmed.origin().checks().ofTwin(confirmed.identity());
         }
-        Checks chosen =
-                checks.checks(twinElsewhere || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder())));
+        Checks chosen = checks.checks(twinElsewhere
+                || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder()))
+                || client.status().safeguards().confirms());
         if (chosen.confirm()) {
             TwinSubmitter.requireNodes(client.status());
         }
@@ -164,7 +165,7 @@ final class SubmitCommand extends Subcommand {
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
         submitted.passOverForgottenNumbers(client, stderr());
-        Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster) : Optional.empty();
+        Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster, client) : Optional.empty();
         if (archiver.isPresent()) {
             archiver.get().addInput(program);
         }

@@ -55,7 +55,7 @@ final class WaitCommand extends ClientCommand {
         }
         manifest.prepare(out);
         SubmittedRun waited = SubmittedRun.found(client, found);
-        archive.orThatOf(cluster).ifPresent(waited::archiveWith);
+        archive.orThatOf(cluster, client).ifPresent(waited::archiveWith);
         if (timeoutS != null) {
             waited.giveUpAfter(Duration.ofSeconds(timeoutS));
         }

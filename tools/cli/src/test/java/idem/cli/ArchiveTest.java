@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.archive.Minio;
 import idem.cli.manifest.InputHasher;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -154,6 +155,176 @@ class ArchiveTest {
         Folders.delete(archive());
 
         assertThat(idem(1, "runs")).contains("can't be checked against its archive", "mount it");
+    }
+
+    @Test
+    void aFolderFromBeforeTheArchiveNeitherStopsTheWaitingNorTheArchiving() throws Exception {
+        found(1, archive());
+        idem(0, "retention", "1d");
+        takeOutLine("archive");
+
+        assertThat(idem(0, "retention", "1s")).contains("not yet archived");
+        idem(0, "submit", "hello", "--name=detached", "--detach");
+        awaitAPassOfTheRule();
+
+        assertThat(idem(0, "runs")).contains("detached");
+        assertThat(idem(0, "runs", "--archive", archive())).contains("passing");
+    }
+
+    @Test
+    void aRuleFromBeforeTheArchiveWaitsForIt() throws Exception {
+        found(1, archive());
+        takeOutLine("archive");
+        assertThat(idem(0, "retention", "1s")).doesNotContain("archived");
+
+        ClusterConfig.archiveIn(cluster(), archive().toString());
+        idem(0, "submit", "hello", "--name=detached", "--detach");
+        awaitAPassOfTheRule();
+
+        assertThat(idem(0, "runs")).contains("detached");
+    }
+
+    @Test
+    void soItDoesIfOnlyTheLeadersFolderHasBeenRead() throws Exception {
+        found(1, archive());
+        takeOutLine("archive");
+        idem(0, "retention", "1s");
+
+        ClusterConfig.archiveIn(cluster(), archive().toString());
+
+        try (var client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            long version = client.status().version();
+            while (!client.status().retentionAwaitsArchive()) {
+                assertThat(client.status().version()).as("the rule goes on").isLessThan(version + 10);
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    @Test
+    void theWitnessProtectsAFolderThatDoesNotNameItEvenInANewGroup() throws IOException {
+        found(3, archive());
+        idem(0, "submit", "hello");
+        takeOutLine("archive");
+        backUp();
+        start(0);
+        assertThat(idem(0, "cluster", "recover")).contains("made a new control group");
+        String rule = idem(0, "retention", "1d");
+
+        restore();
+
+        assertThat(idem(1, "runs")).contains("recovered without them");
+        assertThat(rule).contains("not yet archived");
+    }
+
+    @Test
+    void aFolderWithoutTheLineStillConfirms() throws IOException {
+        found(1, archive());
+        ClusterConfig.confirmByDefault(cluster());
+        idem(0, "status");
+        takeOutLine("confirm");
+
+        assertThat(Invocation.of("submit", "hello", "--cluster=" + cluster()).err())
+                .contains("--twin");
+
+        idem(0, "cluster", "set", "--confirm=false");
+        idem(0, "submit", "hello");
+    }
+
+    @Test
+    void whatTheArchiveHasLostOfARunIsAddedAgain() throws IOException {
+        found(1, archive());
+        idem(0, "submit", "tally", "--set=reports=3");
+        SortedMap<String, String> whole = hashes("archive/runs");
+
+        for (String file : whole.keySet()) {
+            Files.delete(archive().resolve("runs").resolve(file));
+            idem(0, "archive");
+            assertThat(hashes("archive/runs")).isEqualTo(whole);
+        }
+        Path result = archive().resolve("runs").resolve(whole.lastKey());
+        Files.write(result, new byte[(int) Files.size(result)]);
+        idem(0, "archive");
+        assertThat(hashes("archive/runs")).isEqualTo(whole);
+        Folders.delete(archive().resolve("checked"));
+        assertThat(idem(0, "archive")).as("as version 0.2.0 left it").contains("there already: 1");
+    }
+
+    @Test
+    void aRunIsKeptWhileTheArchiveLacksItsInput() throws Exception {
+        found(1, archive());
+        idem(0, "retention", "1d");
+        idem(0, "submit", "tally", "--set=reports=3");
+        Files.move(archive().resolve("inputs"), folder.resolve("inputs"));
+
+        String said = idem(0, "archive");
+        idem(0, "retention", "1s");
+        awaitAPassOfTheRule();
+
+        assertThat(idem(0, "runs")).contains("tally");
+        assertThat(said).contains("lacks 1 of its input files");
+        Files.move(folder.resolve("inputs"), archive().resolve("inputs"));
+        idem(0, "archive");
+        assertThat(runsOnceRidOf("tally")).contains("no runs");
+    }
+
+    @Test
+    void aRunIsKeptUntilTheArchiveThatReplacedItsOwnHasIt() throws Exception {
+        found(1, archive());
+        idem(0, "retention", "1d");
+        idem(0, "submit", "hello", "--name=early");
+        Path next = Files.createDirectory(folder.resolve("next"));
+        ClusterConfig.archiveIn(cluster(), next.toString());
+
+        assertThat(idem(2, "retention", "1s")).contains("idem cluster set --archive");
+        idem(0, "cluster", "set", "--archive", next);
+        idem(0, "retention", "1s");
+        awaitAPassOfTheRule();
+
+        assertThat(idem(0, "runs")).contains("early");
+        ClusterConfig.archiveIn(cluster(), archive().toString());
+        assertThat(idem(2, "archive")).contains("the cluster's archive is " + next);
+        ClusterConfig.archiveIn(
+                cluster(), Files.move(next, folder.resolve("mounted elsewhere")).toString());
+        idem(0, "archive");
+        assertThat(runsOnceRidOf("early")).contains("no runs");
+    }
+
+    @Test
+    void anEmptiedArchiveIsNoticedAndTheRuleOutlastsItsDropping() throws IOException {
+        found(1, archive());
+        idem(0, "retention", "1d");
+        Folders.delete(archive());
+        Files.createDirectory(archive());
+
+        assertThat(idem(1, "status")).contains("mount it");
+
+        idem(0, "cluster", "set", "--archive=off");
+        assertThat(idem(0, "retention")).contains("not yet archived");
+        assertThat(idem(0, "retention", "1d")).doesNotContain("archived");
+    }
+
+    @Test
+    void aPlaceThatDependsOnTheWorkingFolderIsRefused() throws IOException {
+        found(1, archive());
+        ClusterConfig.archiveIn(
+                cluster(), Path.of("").toAbsolutePath().relativize(archive()).toString());
+
+        assertThat(idem(2, "runs")).contains("absolute path");
+    }
+
+    /** Returns once the rule has deleted a run that ended after all the others. */
+    private void awaitAPassOfTheRule() throws InterruptedException {
+        while (idem(0, "runs").matches("(?s).*(running|queued).*")) {
+            Thread.sleep(200);
+        }
+        idem(0, "submit", "hello", "--name=passing");
+        var _ = runsOnceRidOf("passing");
+    }
+
+    private void takeOutLine(String key) throws IOException {
+        Path file = cluster().resolve("cluster.properties");
+        Files.writeString(file, Files.readString(file).replaceAll("(?m)^" + key + "=.*", ""));
     }
 
     private String runsOnceRidOf(String name) throws InterruptedException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
@@ -116,6 +117,7 @@ class SubmissionLogTest {
                 NumberRanges.EMPTY,
                 0,
                 false,
+                Safeguards.NONE,
                 LeaderHistory.EMPTY,
                 0);
     }

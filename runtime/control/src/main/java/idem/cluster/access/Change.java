@@ -1,12 +1,15 @@
 package idem.cluster.access;
 
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Principal;
 import idem.verifier.stored.Tag;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -47,7 +50,10 @@ public record Change(
                 "set retention to " + (keepMs == 0 ? "off" : TimeUnit.MILLISECONDS.toSeconds(keepMs) + "s")
                         + (awaitsArchive ? ", sparing what is not archived" : "");
             case Request.Archived archived ->
-                "report runs as archived: " + archived.identities().size();
+                "report runs as archived: "
+                        + Collections.frequency(archived.isWhole().values(), true);
+            case Request.Safeguard change -> actionOf(change.asked());
+            case Request.AwaitArchive _ -> "have retention spare what is not archived";
             case Request.Drain drain -> (drain.draining() ? "drain " : "undo the drain of ") + drain.node();
             case Request.Remove remove -> "remove " + remove.node();
             case Request.SkipRuns skip -> "skip the runs' numbers up to " + skip.lastRun();
@@ -73,6 +79,17 @@ public record Change(
                     Request.Drained _ -> null;
         };
         return Optional.ofNullable(action).map(Change::shortened);
+    }
+
+    private static String actionOf(Safeguards asked) {
+        var action = new StringJoiner(" and ", "set ", "");
+        if (asked.archive().isSet()) {
+            action.add("the archive to " + (asked.hasArchive() ? asked.archive().value() : "off"));
+        }
+        if (asked.confirm().isSet()) {
+            action.add("confirm to " + asked.confirms());
+        }
+        return action.toString();
     }
 
     /** Keeps the later record of each change, in the order of their times. */

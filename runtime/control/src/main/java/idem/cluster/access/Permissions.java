@@ -51,10 +51,15 @@ public final class Permissions {
                     Request.ReadLog _ -> Role.READER;
             case Request.Submit submit -> isNew(submit) ? Role.SUBMITTER : Role.NODE;
             case Request.SkipRuns skip -> skip.lastRun() <= HIGHEST_NUMBER_SKIPPED ? Role.SUBMITTER : Role.NODE;
-            case Request.BeginCheck _, Request.GiveUp _, Request.Cancel _, Request.Delete _, Request.Archived _ ->
-                Role.SUBMITTER;
+            case Request.BeginCheck _,
+                    Request.GiveUp _,
+                    Request.Cancel _,
+                    Request.Delete _,
+                    Request.Archived _,
+                    Request.AwaitArchive _ -> Role.SUBMITTER;
             case Request.Hold hold -> hold.atMs() <= LATEST_HOLD_MS ? Role.OPERATOR : Role.NODE;
             case Request.Retain _,
+                    Request.Safeguard _,
                     Request.Drain _,
                     Request.Drained _,
                     Request.Remove _,
@@ -130,7 +135,7 @@ public final class Permissions {
             when !ledger.deletions().recent().contains(identity) -> unlessOwn(submitter, identity, ledger);
             // The retention rule may then delete them.
             case Request.Archived archived ->
-                archived.identities().stream()
+                archived.isWhole().keySet().stream()
                         .flatMap(identity -> unlessOwn(submitter, identity, ledger).stream())
                         .findFirst();
             // A twin that is cancelled, or differs, fails its run.

@@ -10,7 +10,6 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,21 +23,19 @@ final class DeletionHandler {
 
     private final Term term;
     private final VoterIndexes indexes;
+    private final RunPorts ports;
     private long countedUntilMs;
 
-    DeletionHandler(Term term, VoterIndexes indexes) {
+    DeletionHandler(Term term, VoterIndexes indexes, RunPorts ports) {
         this.term = term;
         this.indexes = indexes;
+        this.ports = ports;
     }
 
     CompletableFuture<Reply> delete(String identity) {
         return commit(new Entry.Delete(identity), "on request").thenCompose(ledger -> {
             if (ledger.deletions().recent().contains(identity)) {
-                return indexes.sync(ledger.deletions().tombstones())
-                        .thenApply(synced -> synced
-                                ? new Reply.Done()
-                                : new Reply.NotYet(
-                                        "the run is deleted, but too few of the voters' disks have noted that"));
+                return doneOnceOnDisks(ledger, "the run is deleted");
             }
             return CompletableFuture.completedFuture(ledger.runWithIdentity(identity)
                     .map(run -> Deletions.objectionTo(run, ledger)
@@ -62,26 +59,52 @@ final class DeletionHandler {
                         .orElseGet(() -> noSuchRun(hold.identity())));
     }
 
-    CompletableFuture<Reply> noteArchived(Set<String> identities) {
+    CompletableFuture<Reply> noteArchived(Request.Archived report) {
         return term.read()
-                .thenApply(ledger -> ledger.runs().stream()
-                        .filter(run -> !run.isRunning() && identities.contains(run.identity()))
-                        .map(RunRecord::id)
-                        .toList())
-                .thenCompose(runs -> term.commitLarge(new Entry.Archived(NumberRanges.of(runs))))
-                .thenApply(_ -> new Reply.Done());
+                .thenCompose(ledger -> term.commitLarge(new Entry.Archived(
+                        NumberRanges.of(reportedAs(true, report, ledger)),
+                        reportedAs(false, report, ledger),
+                        report.archive())))
+                .thenApply(ledger -> ledger.deletions().safeguards().archive().id() == report.archive()
+                        ? new Reply.Done()
+                        : new Reply.Refused("the cluster's archive has just been changed"));
+    }
+
+    CompletableFuture<Reply> safeguard(Request.Safeguard change) {
+        return term.commit(new Entry.Safeguard(change.asked(), change.replaces(), ports.wallClockMs()))
+                .thenCompose(ledger -> doneOnceOnDisks(ledger, "the setting is changed"));
     }
 
     void tick(Ledger ledger, long nowMs) {
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
-        if (!rule.isOn()) {
+        boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
+        // What was reported before the cluster knew its archive may be in any other.
+        if (!rule.isOn() || (rule.awaitsArchive() && !knowsArchive)) {
             countedUntilMs = nowMs;
         } else if (elapsedMs
                 >= Math.clamp(rule.keepMs() / STEPS_PER_PERIOD, SHORTEST_STEP.toMillis(), LONGEST_STEP.toMillis())) {
             countedUntilMs = nowMs;
-            var _ = commit(new Entry.Age(rule.clockMs(), rule.clockMs() + elapsedMs), "by the retention rule");
+            var age = new Entry.Age(rule.clockMs(), rule.clockMs() + elapsedMs);
+            var _ = (knowsArchive ? CompletableFuture.completedFuture(false) : ports.folderNamesArchive())
+                    .thenComposeAsync(
+                            isNew -> commit(isNew ? new Entry.AwaitArchive() : age, "by the retention rule"),
+                            term.loop());
         }
+    }
+
+    private CompletableFuture<Reply> doneOnceOnDisks(Ledger ledger, String deed) {
+        return indexes.sync(ledger.deletions().tombstones())
+                .thenApply(synced -> synced
+                        ? new Reply.Done()
+                        : new Reply.NotYet(deed + ", but too few of the voters' disks have noted that"));
+    }
+
+    private static List<Long> reportedAs(Boolean whole, Request.Archived report, Ledger ledger) {
+        return ledger.runs().stream()
+                .filter(run -> !run.isRunning() && whole.equals(report.isWhole().get(run.identity())))
+                .map(RunRecord::id)
+                .toList();
     }
 
     private static Reply replyTo(Request.Hold hold, RunRecord run) {

@@ -121,7 +121,7 @@ public final class Leadership implements BlobCatalogue {
                 replicationCheck,
                 confirmations,
                 planCheck);
-        this.deletions = new DeletionHandler(term, indexes);
+        this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
         this.recovery = new RecoveryHandler(term, calls.generation());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
@@ -189,7 +189,9 @@ public final class Leadership implements BlobCatalogue {
             case Request.Delete delete -> deletions.delete(delete.identity());
             case Request.Hold hold -> deletions.hold(hold);
             case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs(), retain.awaitsArchive()));
-            case Request.Archived archived -> deletions.noteArchived(archived.identities());
+            case Request.Archived archived -> deletions.noteArchived(archived);
+            case Request.Safeguard change -> deletions.safeguard(change);
+            case Request.AwaitArchive _ -> recovery.commit(new Entry.AwaitArchive());
             case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
@@ -362,6 +364,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().tombstones().numbers(),
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
+                ledger.deletions().safeguards(),
                 ledger.roster().lineage(),
                 ledger.version()));
     }

@@ -93,6 +93,8 @@ final class RecoveryHandler {
                             Request.Hold _,
                             Request.Retain _,
                             Request.Archived _,
+                            Request.Safeguard _,
+                            Request.AwaitArchive _,
                             Request.Status _,
                             Request.Locate _,
                             Request.Unreachable _,

@@ -16,6 +16,9 @@ public interface RunPorts {
     /** Gives the time for the log of changes. */
     long wallClockMs();
 
+    /** Says whether this node's copy of the cluster's folder names an archive just now. It completes on any thread. */
+    CompletableFuture<Boolean> folderNamesArchive();
+
     /** Returns this node's {@link idem.cluster.ledger.NodeIdentity#build}. */
     String build();
 

@@ -48,13 +48,23 @@ public record Deletions(
     Deletions adding(Tombstones more, List<RunRecord> gone) {
         List<String> all = Stream.concat(recent.stream(), gone.stream().map(RunRecord::identity))
                 .toList();
-        return new Deletions(
+        var next = new Deletions(
                 tombstones.plus(more),
                 List.copyOf(all.subList(Math.max(0, all.size() - MOST_RECENT), all.size())),
                 rule);
+        return next.safeguards().archive().equals(safeguards().archive()) ? next : next.withNothingArchived();
+    }
+
+    public Safeguards safeguards() {
+        return tombstones.safeguards();
+    }
+
+    /** Has every run reported again. A log from before clusters knew their archives is replayed as it was written. */
+    Deletions withNothingArchived() {
+        return safeguards().archive().isSet() ? under(rule.withArchived(NumberRanges.EMPTY)) : this;
     }
 
     Deletions under(RetentionRule next) {
-        return new Deletions(tombstones, recent, next);
+        return new Deletions(tombstones, recent, safeguards().hasArchive() ? next.awaitingArchive() : next);
     }
 }

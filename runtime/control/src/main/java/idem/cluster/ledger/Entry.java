@@ -178,9 +178,23 @@ public sealed interface Entry {
     @Tag(33)
     record Retain(@Tag(1) long keepMs, @Tag(2) boolean awaitsArchive) implements Entry {}
 
-    /** Adds to {@link RetentionRule#archived}. */
+    /** Adds some {@code runs} to {@link RetentionRule#archived}, and takes out those that are {@code lacking}, if the {@code archive} is still the cluster's. */
     @Tag(35)
-    record Archived(@Tag(1) NumberRanges runs) implements Entry {}
+    record Archived(
+            @Tag(1) NumberRanges runs,
+            @Tag(2) List<Long> lacking,
+            @Tag(3) long archive) implements Entry {}
+
+    /** Changes the {@link Safeguards}. The time is by the leader's wall clock. */
+    @Tag(36)
+    record Safeguard(
+            @Tag(1) Safeguards asked,
+            @Tag(2) boolean replaces,
+            @Tag(3) long atMs) implements Entry {}
+
+    /** Has the {@link RetentionRule} wait for an archive that a folder names, unless the cluster has been told of its own. */
+    @Tag(37)
+    record AwaitArchive() implements Entry {}
 
     /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up. */
     @Tag(34)

@@ -78,7 +78,7 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
-            case Entry.Restore restore -> restore(restore.run(), restore.queued());
+            case Entry.Restore restore -> withNothingArchived().restore(restore.run(), restore.queued());
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,
@@ -100,7 +100,18 @@ public record Ledger(
                         .map(run -> with(run.after(hold)))
                         .orElseGet(() -> with(roster));
             case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs(), retain.awaitsArchive()));
-            case Entry.Archived archived -> under(deletions.rule().withArchived(archived.runs()));
+            case Entry.Archived archived ->
+                archived.archive() == deletions.safeguards().archive().id()
+                        ? under(deletions.rule().after(archived))
+                        : with(roster);
+            case Entry.Safeguard change ->
+                with(roster)
+                        .without(Tombstones.NONE.with(
+                                deletions.safeguards().changedBy(change.asked(), change.replaces(), change.atMs())));
+            case Entry.AwaitArchive _ ->
+                deletions.safeguards().archive().isSet()
+                        ? with(roster)
+                        : under(deletions.rule().awaitingArchive());
             case Entry.Age age -> age(age);
         };
     }
@@ -182,6 +193,11 @@ public record Ledger(
 
     private Ledger under(RetentionRule rule) {
         return new Ledger(version + 1, generation, lastRun, roster, runs, moved, pieces, deletions.under(rule));
+    }
+
+    /** A recovery may add to a run that is archived, or give its number to another. */
+    private Ledger withNothingArchived() {
+        return new Ledger(version, generation, lastRun, roster, runs, moved, pieces, deletions.withNothingArchived());
     }
 
     private Ledger age(Entry.Age age) {

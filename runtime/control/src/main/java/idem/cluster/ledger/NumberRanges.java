@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** A set of numbers, as ranges that are in order and don't touch. */
@@ -32,6 +34,20 @@ public record NumberRanges(@Tag(1) List<Span> spans) {
 
     public NumberRanges plus(NumberRanges more) {
         return joining(Stream.concat(spans.stream(), more.spans.stream()));
+    }
+
+    NumberRanges minus(Collection<Long> numbers) {
+        NavigableSet<Long> gaps = new TreeSet<>(numbers);
+        List<Span> left = new ArrayList<>();
+        for (Span span : spans) {
+            long first = span.first;
+            for (long gap : gaps.subSet(span.first, true, span.last, true)) {
+                left.add(new Span(first, gap - 1));
+                first = gap + 1;
+            }
+            left.add(new Span(first, span.last));
+        }
+        return joining(left.stream().filter(span -> span.first <= span.last));
     }
 
     private static NumberRanges joining(Stream<Span> spans) {

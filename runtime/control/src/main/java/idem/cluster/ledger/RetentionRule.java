@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * @param keepMs is 0 if runs are kept for good
  * @param stoppedAtMs when each run, by its number, was first seen to have stopped
  * @param awaitsArchive whether it spares the runs that are not {@code archived}
- * @param archived the runs that a client has found in the cluster's archive
+ * @param archived the runs that a client has found whole in the cluster's present archive
  */
 public record RetentionRule(
         @Tag(1) long keepMs,
@@ -39,8 +39,16 @@ public record RetentionRule(
         return new RetentionRule(millis, clockMs, millis > 0 ? stoppedAtMs : Map.of(), untilArchived, archived);
     }
 
+    RetentionRule awaitingArchive() {
+        return keeping(keepMs, true);
+    }
+
+    RetentionRule after(Entry.Archived report) {
+        return withArchived(archived.plus(report.runs()).minus(report.lacking()));
+    }
+
     RetentionRule withArchived(NumberRanges runs) {
-        return new RetentionRule(keepMs, clockMs, stoppedAtMs, awaitsArchive, archived.plus(runs));
+        return new RetentionRule(keepMs, clockMs, stoppedAtMs, awaitsArchive, runs);
     }
 
     RetentionRule at(long nowMs, List<RunRecord> runs) {

@@ -4,6 +4,7 @@ import idem.cluster.transport.RunSerial;
 import idem.verifier.stored.Tag;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,12 +17,18 @@ import java.util.stream.Collectors;
  * @param serialsByDraw the numbers in their {@link RunSerial}s
  * @param identities of those that had no serial, since an earlier build accepted them
  * @param numbers by which users knew them. These are only for messages, since another history may have given one to another run.
+ * @param safeguards travel with them, since those too must outlast the control group
  */
 public record Tombstones(
         @Tag(1) SortedMap<Long, NumberRanges> serialsByDraw,
         @Tag(2) Set<String> identities,
-        @Tag(3) NumberRanges numbers) {
+        @Tag(3) NumberRanges numbers,
+        @Tag(4) Safeguards safeguards) {
     public static final Tombstones NONE = of(List.of());
+
+    public Tombstones {
+        safeguards = Objects.requireNonNullElse(safeguards, Safeguards.NONE);
+    }
 
     static Tombstones of(List<RunRecord> runs) {
         SortedMap<Long, NumberRanges> serials = runs.stream()
@@ -39,7 +46,8 @@ public record Tombstones(
                         .filter(run -> !run.serial().isKnown())
                         .map(RunRecord::identity)
                         .collect(Collectors.toSet()),
-                NumberRanges.of(runs.stream().map(RunRecord::id).toList()));
+                NumberRanges.of(runs.stream().map(RunRecord::id).toList()),
+                Safeguards.NONE);
     }
 
     public boolean cover(String identity, RunSerial serial) {
@@ -60,6 +68,10 @@ public record Tombstones(
         more.serialsByDraw.forEach((draw, ranges) -> serials.merge(draw, ranges, NumberRanges::plus));
         Set<String> named = new HashSet<>(identities);
         named.addAll(more.identities);
-        return new Tombstones(serials, named, numbers.plus(more.numbers));
+        return new Tombstones(serials, named, numbers.plus(more.numbers), safeguards.merge(more.safeguards));
+    }
+
+    Tombstones with(Safeguards next) {
+        return new Tombstones(serialsByDraw, identities, numbers, next);
     }
 }

@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.Phase;
@@ -36,6 +37,7 @@ public record ClusterStatus(
         NumberRanges deleted,
         long keepMs,
         boolean retentionAwaitsArchive,
+        Safeguards safeguards,
         LeaderHistory lineage,
         long version) {
     /** A run as a disk knows it. Another may have been given its number since. */

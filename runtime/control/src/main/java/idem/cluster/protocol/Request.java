@@ -7,6 +7,7 @@ import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
@@ -215,8 +216,18 @@ public sealed interface Request {
     /** Sets the {@link idem.cluster.ledger.RetentionRule}. */
     record Retain(long keepMs, boolean awaitsArchive) implements ForLeader {}
 
-    /** Says that the cluster's archive has some runs, so that the retention rule may delete them. */
-    record Archived(Set<String> identities) implements ForLeader {}
+    /**
+     * Says which of some runs, by their identities, the cluster's archive has whole. The retention rule may delete only those.
+     *
+     * @param archive the {@link Safeguards.Setting#id} of the one that the client looked in
+     */
+    record Archived(long archive, Map<String, Boolean> isWhole) implements ForLeader {}
+
+    /** Changes those of the cluster's safeguards that are set in {@code asked}. Unless it {@code replaces}, only those that never were set. */
+    record Safeguard(Safeguards asked, boolean replaces) implements ForLeader {}
+
+    /** Has the retention rule wait for an archive that the cluster has yet to be told of. */
+    record AwaitArchive() implements ForLeader {}
 
     /** Adds the deletions that a recovery found. */
     record AddTombstones(Tombstones tombstones) implements ForLeader {}

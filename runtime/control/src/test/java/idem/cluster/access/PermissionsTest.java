@@ -30,7 +30,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -64,8 +63,8 @@ class PermissionsTest {
         assertThat(rolesOfKinds(Request.class, SUBMIT, Permissions::neededFor))
                 .containsExactlyInAnyOrderEntriesOf(table("""
                 READER WhoLeads WhyNoLeader Status Watch Trace Locate Unreachable Counters Inspect ReadLog
-                SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived
-                OPERATOR Hold Retain Drain Drained Remove Revoke ReadChanges
+                SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived AwaitArchive
+                OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode
                 NODE Allowance Inventory ReadBack EnterGeneration FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
@@ -130,7 +129,7 @@ class PermissionsTest {
         assertThat(Stream.of(
                                 new Request.Cancel(1),
                                 new Request.Delete(ANNS),
-                                new Request.Archived(Set.of(ANNS)),
+                                new Request.Archived(1, Map.of(ANNS, true)),
                                 twinOf(ANNS),
                                 new Request.SkipRuns(1_000))
                         .map(objection))
@@ -139,7 +138,7 @@ class PermissionsTest {
                                 new Request.Cancel(2),
                                 new Request.Cancel(3),
                                 new Request.Delete(BOBS),
-                                new Request.Archived(Set.of(ANNS, BOBS)),
+                                new Request.Archived(1, Map.of(ANNS, true, BOBS, true)),
                                 new Request.Delete("to come"),
                                 twinOf(BOBS))
                         .map(objection))

@@ -67,6 +67,41 @@ class DeletionsTest {
     }
 
     @Test
+    void aRunThatARecoveryFindsIsNotArchivedThoughAnotherWithItsNumberWas() {
+        var archive = new Safeguards(Safeguards.Setting.of("/archive", 7), Safeguards.Setting.UNSET);
+        submit("run", Phase.FINISHED);
+        apply(
+                new Entry.Safeguard(archive, false, 0),
+                new Entry.Retain(1, false),
+                new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 7),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
+        assertThat(identities()).isEmpty();
+
+        apply(
+                new Entry.Restore(new RunListing(1, "other", null, null, List.of(), List.of())),
+                new Entry.Age(20, 30),
+                new Entry.Age(30, 40));
+
+        assertThat(identities()).containsExactly("other");
+    }
+
+    @Test
+    void aLogFromBeforeClustersKnewTheirArchivesDeletesWhatItDid() {
+        submit("archived", Phase.FINISHED);
+        submit("spared", Phase.FINISHED);
+
+        apply(
+                new Entry.Retain(1, true),
+                new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 0),
+                new Entry.Restore(ledger.runs().getFirst().listing()),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
+
+        assertThat(identities()).containsExactly("spared");
+    }
+
+    @Test
     void aSharedBlobKeepsTheHoldersThatOnlyTheDeletedRunNamed() {
         var own = new BlobRef("shared", 1, List.of(1));
         submit("stays", Phase.FINISHED, own);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NumberRanges;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
@@ -71,6 +72,7 @@ class SlowElectionTest {
                         NumberRanges.EMPTY,
                         0,
                         false,
+                        Safeguards.NONE,
                         LeaderHistory.EMPTY,
                         0));
             default -> new Reply.Done();

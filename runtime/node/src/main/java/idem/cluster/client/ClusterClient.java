@@ -4,6 +4,7 @@ import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -30,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -312,9 +312,19 @@ public final class ClusterClient implements AutoCloseable {
         line.ask(new Request.Retain(time.toMillis(), awaitsArchive), Reply.Done.class);
     }
 
-    /** Tells a retention rule that awaits the cluster's archive of runs that are there. */
-    public void noteArchived(Set<String> identities) {
-        line.ask(new Request.Archived(identities), Reply.Done.class);
+    /** Tells a retention rule that awaits the cluster's archive which runs are whole there. See {@link Request.Archived}. */
+    public void noteArchived(long archive, Map<String, Boolean> isWhole) {
+        line.ask(new Request.Archived(archive, isWhole), Reply.Done.class);
+    }
+
+    /** See {@link Request.Safeguard}. */
+    public void safeguard(Safeguards asked, boolean replaces) {
+        line.ask(new Request.Safeguard(asked, replaces), Reply.Done.class);
+    }
+
+    /** See {@link Request.AwaitArchive}. */
+    public void awaitArchive() {
+        line.ask(new Request.AwaitArchive(), Reply.Done.class);
     }
 
     /** Moves shards and any replica off a node, or, with false, lets it take them again. It does not wait for them to go. */

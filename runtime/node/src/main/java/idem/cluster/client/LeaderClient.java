@@ -122,7 +122,8 @@ final class LeaderClient {
     /** Returns the expected reply or a refusal, so it throws only if it is unknown what became of the request. */
     Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
         Reply reply = awaitAnswer(request, expected);
-        if (witness != null && isNews(reply)) {
+        Witness outside = witness;
+        if (outside != null && !outside.isIdle() && isNews(reply)) {
             status();
         }
         return reply;

@@ -13,4 +13,7 @@ public interface Witness {
      * @throws IOException if the witness can't be reached
      */
     ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException;
+
+    /** Says that the last status showed nothing to remember, so that no further one need be asked for on its account. */
+    boolean isIdle();
 }

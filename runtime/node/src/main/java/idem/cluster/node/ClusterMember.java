@@ -35,6 +35,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +54,7 @@ public final class ClusterMember implements AutoCloseable {
     private static final Duration TIME_TO_READ_A_DISK = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
 
+    private final ClusterConfig config;
     private final NodeIdentity who;
     private final Transport transport;
     private final Calls calls;
@@ -71,6 +73,7 @@ public final class ClusterMember implements AutoCloseable {
     private volatile @Nullable Hosts hosts;
 
     public ClusterMember(ClusterConfig config, NodeIdentity who, Transport transport, Machine machine) {
+        this.config = config;
         this.who = who;
         this.transport = transport;
         this.machine = machine;
@@ -381,6 +384,14 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public long wallClockMs() {
             return machine.wallClockMs();
+        }
+
+        @Override
+        public CompletableFuture<Boolean> folderNamesArchive() {
+            Path folder = config.folder();
+            return folder == null
+                    ? CompletableFuture.completedFuture(false)
+                    : loop.offload(() -> ClusterConfig.archiveOf(folder).isPresent());
         }
 
         @Override

@@ -12,6 +12,7 @@ import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.NumberRanges;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -117,6 +118,7 @@ class StoringAgainTest {
                         NumberRanges.EMPTY,
                         0,
                         false,
+                        Safeguards.NONE,
                         LeaderHistory.EMPTY,
                         0));
             case Request.Submit submit -> {

@@ -6,6 +6,7 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -123,6 +124,21 @@ public record ClusterConfig(
 
     public static Optional<String> archiveOf(Path folder) throws IOException {
         return property(folder, "archive").filter(place -> !place.isEmpty());
+    }
+
+    /** Says whether the folder's holder has chosen to do without the cluster's archive, by a line that names no place. */
+    public static boolean declinesArchive(Path folder) throws IOException {
+        return property(folder, "archive").filter(String::isEmpty).isPresent();
+    }
+
+    /** Takes out the lines of a key, so that the cluster's own setting counts. */
+    public static void unset(Path folder, String key) throws IOException {
+        if (property(folder, key).isPresent()) {
+            Path file = folder.resolve(FILE);
+            Set<PosixFilePermission> modes = Files.getPosixFilePermissions(file);
+            Secrets.write(file, Files.readString(file).replaceAll("(?m)^\\h*" + key + "\\b.*\\R?", ""));
+            Files.setPosixFilePermissions(file, modes);
+        }
     }
 
     private static Optional<String> property(Path folder, String key) throws IOException {

@@ -1,6 +1,7 @@
 package idem.cli.archive;
 
 import com.google.gson.Gson;
+import idem.api.InvalidInputException;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestText;
 import idem.cli.manifest.Provenance;
@@ -35,6 +36,7 @@ import java.util.stream.Collectors;
  * runs/IDENTITY/results/NAME
  * runs/IDENTITY/results.manifest
  * runs/IDENTITY/results.json       the results in the order saved, with their chunks, by which a download is checked and resumed
+ * checked/IDENTITY                 a hash of the results' names, sizes and versions, from when they were last known to be sound
  * programs/SHA256.jar
  * inputs/SHA256                    a file of any run's input
  * </pre>
@@ -42,6 +44,7 @@ import java.util.stream.Collectors;
 public record Archive(ObjectStore store) {
     private static final String INDEX = "index/";
     private static final String JSON = ".json";
+    private static final String NO_JAR = Sha256.of(new byte[0]);
 
     /** As with an {@link ArchivedRun}, the names of these fields are stored. */
     private record Listed(String name, String sha256, boolean unconfirmed, List<Chunk> chunks) {
@@ -98,8 +101,9 @@ public record Archive(ObjectStore store) {
     /** Adds a run, whose {@code jar} is empty if it has none. The bytes of its results come from {@code source}. */
     public void add(ArchivedRun run, Contents contents, RandomAccessInput source, Manifest manifest, byte[] jar)
             throws IOException {
-        if (find(run.identity()).isPresent()) {
-            requireOnlyAdditions(run, manifest);
+        Optional<ArchivedRun> earlier = find(run.identity());
+        if (earlier.isPresent()) {
+            requireOnlyAdditions(earlier.get(), manifest);
         }
         Map<String, FileContent> files = new TreeMap<>();
         contents.results().forEach(result -> files.put(resultKey(run, result.name()), source.open(result.name())));
@@ -112,7 +116,20 @@ public record Archive(ObjectStore store) {
                 .toList();
         store.put(resultsKey(run) + JSON, new Gson().toJson(listed) + "\n");
         store.put(manifestKey(run), ManifestText.format(manifest));
-        store.put(INDEX + run.identity() + JSON, run.json() + "\n");
+        store.put(checkedKey(run), fingerprintOfResults(run));
+        store.put(INDEX + run.identity() + JSON, run.json().put("cluster", run.cluster()) + "\n");
+    }
+
+    /** Returns a run's manifest if the archive has all that it should of the run, apart from the input. */
+    public Optional<Manifest> manifestIfWhole(ArchivedRun run) throws IOException {
+        if (store.find(manifestKey(run)).isEmpty()
+                || store.find(resultsKey(run) + JSON).isEmpty()
+                || !hasSoundResults(run)) {
+            return Optional.empty();
+        }
+        Manifest manifest = parseManifestOf(run);
+        String jar = manifest.provenance().jarSha256();
+        return jar.equals(NO_JAR) || store.find(programKey(jar)).isPresent() ? Optional.of(manifest) : Optional.empty();
     }
 
     /** Lists the runs in the order of their submission. */
@@ -191,20 +208,65 @@ public record Archive(ObjectStore store) {
         for (ObjectStore.Item item : store.list(prefix)) {
             download(item, results, item.key().substring(prefix.length()));
         }
-        return made.jarSha256().equals(Sha256.of(new byte[0]))
+        return made.jarSha256().equals(NO_JAR)
                 ? made.name()
                 : download(require(programKey(made.jarSha256())), folder.resolve("program"), made.name())
                         .toString();
     }
 
+    /** Reads them only if any has been written or removed since they were last known to be sound. */
+    private boolean hasSoundResults(ArchivedRun run) throws IOException {
+        String fingerprint = fingerprintOfResults(run);
+        Optional<ObjectStore.Item> checked = store.find(checkedKey(run));
+        if (checked.isPresent() && textOf(checked.get()).equals(fingerprint)) {
+            return true;
+        }
+        try {
+            var _ = Transfers.map(contentsOf(run).results().stream(), result -> {
+                Function<BlobRef, byte[]> reader = chunksOf(run, result);
+                for (BlobRef chunk : result.chunks()) {
+                    var _ = reader.apply(chunk);
+                }
+                return result;
+            });
+        } catch (DamagedArchiveException e) {
+            return false;
+        }
+        store.put(checkedKey(run), fingerprint);
+        return true;
+    }
+
+    private String fingerprintOfResults(ArchivedRun run) throws IOException {
+        return Sha256.of(store.list(resultKey(run, "")).stream()
+                .map(item -> item.key() + " " + item.size() + " " + item.version())
+                .collect(Collectors.joining("\n"))
+                .getBytes(StandardCharsets.UTF_8));
+    }
+
     /** A cluster that was restored or recovered must not take anything from what is archived. */
     private void requireOnlyAdditions(ArchivedRun run, Manifest manifest) throws IOException {
-        for (SavedResult old : contentsOf(run).results()) {
-            if (!old.sha256().equals(manifest.results().get(old.name()))) {
+        for (Map.Entry<String, String> old : recordedHashes(run).entrySet()) {
+            if (!old.getValue().equals(manifest.results().get(old.getKey()))) {
                 throw new StoreException(
-                        store + " has a result " + old.name() + " of run " + run.run()
+                        store + " has a result " + old.getKey() + " of run " + run.run()
                                 + " that the cluster lacks, or has with other bytes, so it is left as it is; use `idem verify` on both");
             }
+        }
+    }
+
+    /** Takes the results' hashes from whichever of their two lists is still there. */
+    private Map<String, String> recordedHashes(ArchivedRun run) throws IOException {
+        if (store.find(resultsKey(run) + JSON).isPresent()) {
+            return contentsOf(run).results().stream().collect(Collectors.toMap(SavedResult::name, SavedResult::sha256));
+        }
+        return store.find(manifestKey(run)).isPresent() ? parseManifestOf(run).results() : Map.of();
+    }
+
+    private Manifest parseManifestOf(ArchivedRun run) throws IOException {
+        try {
+            return ManifestText.parse(manifestKey(run), manifestOf(run));
+        } catch (InvalidInputException e) {
+            throw damaged(manifestKey(run), "is not as Idem wrote it");
         }
     }
 
@@ -247,6 +309,10 @@ public record Archive(ObjectStore store) {
 
     private static String resultKey(ArchivedRun run, String name) {
         return resultsKey(run) + "/" + name;
+    }
+
+    private static String checkedKey(ArchivedRun run) {
+        return "checked/" + run.identity();
     }
 
     private static String manifestKey(ArchivedRun run) {

@@ -1,7 +1,7 @@
 package idem.cli.archive;
 
 import idem.cluster.client.ClusterException;
-import idem.cluster.client.Witness;
+import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Sha256;
@@ -18,9 +18,10 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * witness/CLUSTER/RECOVERIES-VERSION-DRAW
+ * witness/CLUSTER/label-ID                   by which the cluster's archive is known, wherever it is mounted
  * </pre>
  */
-public final class ArchiveWitness implements Witness {
+public final class ArchiveWitness {
     private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\p{XDigit}{1,16})");
 
     /** Only those with the most {@code recoveries} count. */
@@ -33,16 +34,30 @@ public final class ArchiveWitness implements Witness {
 
     private final ObjectStore store;
     private final String folder;
+    private final Safeguards.Setting setting;
 
-    public ArchiveWitness(ObjectStore store, ClusterConfig cluster) {
+    /** The {@code setting} is that by which the cluster knows this archive, if it does. */
+    public ArchiveWitness(ObjectStore store, ClusterConfig cluster, Safeguards.Setting setting) {
         this.store = store;
-        // On loopback, whoever knows a cluster's id is let in.
-        this.folder = "witness/"
-                + Sha256.of(cluster.id().getBytes(StandardCharsets.UTF_8)).substring(0, 16) + "/";
+        this.folder = "witness/" + nameOf(cluster) + "/";
+        this.setting = setting;
+    }
+
+    /** Returns what an archive calls a cluster. On loopback, whoever knows its id is let in. */
+    public static String nameOf(ClusterConfig cluster) {
+        return Sha256.of(cluster.id().getBytes(StandardCharsets.UTF_8)).substring(0, 16);
+    }
+
+    /** Must come before the cluster is given the setting. */
+    public void label() throws IOException {
+        store.put(labelKey(), "");
+    }
+
+    public boolean isLabelled() throws IOException {
+        return store.find(labelKey()).isPresent();
     }
 
     /** The marks are read first, so a cluster that is sound is never behind them. */
-    @Override
     public ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException {
         List<Mark> marks = marks();
         ClusterStatus status = ask.get();
@@ -77,7 +92,13 @@ public final class ArchiveWitness implements Witness {
     }
 
     private List<Mark> marks() throws IOException {
-        return store.list(folder).stream()
+        List<ObjectStore.Item> items = store.list(folder);
+        if (setting.isSet() && items.stream().noneMatch(item -> item.key().equals(labelKey()))) {
+            throw new StoreException(
+                    store + " lacks " + labelKey() + ", so it is not what the cluster knows as its archive;"
+                            + " mount it, or begin there anew with `idem cluster set --archive`");
+        }
+        return items.stream()
                 .map(item -> NAME.matcher(item.key().substring(folder.length())))
                 .filter(Matcher::matches)
                 .map(name -> new Mark(
@@ -85,6 +106,10 @@ public final class ArchiveWitness implements Witness {
                         Long.parseLong(name.group(2)),
                         Long.parseUnsignedLong(name.group(3), 16)))
                 .toList();
+    }
+
+    private String labelKey() {
+        return folder + "label-" + Long.toHexString(setting.id());
     }
 
     private static int recoveriesIn(List<Mark> marks) {

@@ -10,15 +10,28 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A run's entry in an {@link Archive}'s index. The names of its fields are those in the JSON, which every later build must read. */
+/**
+ * A run's entry in an {@link Archive}'s index. The names of its fields are those in the JSON, which every later build must read.
+ *
+ * @param cluster see {@link ArchiveWitness#nameOf}; null for `idem run`, and in the entries of version 0.2.0
+ */
 public record ArchivedRun(
-        long run, String identity, String name, String key, String submitted, String phase, String error, int results) {
+        long run,
+        String identity,
+        String name,
+        String key,
+        String submitted,
+        String phase,
+        String error,
+        int results,
+        @Nullable String cluster) {
     public ArchivedRun {
         Stream.of(identity, name, key, submitted, phase, error).forEach(Objects::requireNonNull);
     }
 
-    public static ArchivedRun of(RunStatus status) {
+    public static ArchivedRun of(RunStatus status, @Nullable String cluster) {
         return new ArchivedRun(
                 status.id(),
                 status.identity(),
@@ -29,7 +42,8 @@ public record ArchivedRun(
                         .toString(),
                 StatusReport.word(status.verdict()),
                 status.error(),
-                status.results());
+                status.results(),
+                cluster);
     }
 
     /** Says whether this knows more of the run than an earlier entry, as it may after a recovery. */
@@ -38,6 +52,19 @@ public record ArchivedRun(
                 || (results == earlier.results
                         && !phase.equals(earlier.phase)
                         && phase.equals(StatusReport.word(Phase.FINISHED)));
+    }
+
+    /** Picks the latest of some runs, which are in the order of their dates. Those are by clients' clocks, so within a cluster the number decides. */
+    public static ArchivedRun latest(List<ArchivedRun> runs) {
+        ArchivedRun last = runs.getLast();
+        return runs.stream()
+                .filter(other -> last.cluster != null && last.cluster.equals(other.cluster))
+                .reduce(last, (one, other) -> other.run >= one.run ? other : one);
+    }
+
+    /** Version 0.2.0 archived a twin that was named. */
+    public boolean isTwin() {
+        return results == 0 && name.startsWith("twin of ");
     }
 
     public Json json() {
