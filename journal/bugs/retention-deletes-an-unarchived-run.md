@@ -1,6 +1,6 @@
 # The retention rule deletes runs that the archive lacks
 
-**Found by** an independent review of the documents' warnings, and by testers of the clients and the store, by reading. This page also covers `witness-protects-only-clients-that-name-it` and `archive-lacks-input`.
+**Found by** an independent review of the documents' warnings, and by testers of the clients and the store, by reading. This page also covers `witness-protects-only-clients-that-name-it`, `archive-lacks-input`, and two losses that a tester reproduced: `retention-deletes-recovered-results` and `retention-trusts-a-replaced-archive`.
 
 **How it showed.** `idem retention 3s`, from a folder that was handed out before the archive was added, stopped the rule from waiting. A detached run was then in neither the cluster nor the archive.
 
@@ -12,13 +12,13 @@
 | The rule was set before the archive was added. | It waits from the moment at which the cluster hears of one: from an operator's or a submitter's command, or from the leader's own folder, which is read before each step. |
 | The archive is replaced, emptied or not mounted. | An archive has a label. Another label takes back all reports, and commands refuse a place without the present one. |
 | A result, a list or the jar is gone from the archive, or a result was overwritten. | `idem archive` looks for each, and adds the run again. If it can't, it takes the report back. |
-| The input is lacking, or a disk knows more of the run than the ledger. | The run is reported as not whole. |
+| The input is lacking, or a disk knows more of the run than the ledger. | The run is reported as not whole. In the second case the rule spares it in any event. |
 | A recovery adds to an archived run, or gives a deleted run's number to another. | It takes back all reports. |
 | A relative `archive=` meant another archive in each working folder. | It is refused. |
 | A twin could be archived, and be the archive's latest run. The latest also went by the clients' clocks. | A twin is refused and passed over. An entry names its cluster, within which the number decides. |
 
 **Options that were not taken.** Letting the last folder that was used replace the archive needs no command, but an outdated folder would replace it too. Comparing paths would refuse clients that mount one share in two places. Letting a submitter's folder
-set the archive would let it choose where operators write. So there is `idem cluster set`.
+set the archive would let it choose where operators write. So there is `idem cluster set`. Setting the rule, as version 0.2.0 advised, also replaces the archive, but only by a place without any label or mark of the cluster.
 
 **What can't be known.** Nodes have no keys to the archive, so a loss there after the last report is unknown until the next `idem archive`. Bytes that rot without a change of their object's version are found only by `verify` and `results`.
 Machines that go back to before they had an archive, asked by a folder that does not name it, leave nobody who knows of it. The cluster never has all of an input, so it can't supply one that no submitter archived.

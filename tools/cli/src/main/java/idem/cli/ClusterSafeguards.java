@@ -91,6 +91,16 @@ final class ClusterSafeguards implements Witness {
         return chosen.store().map(store -> new ArchiveWitness(store, config, chosen.setting()));
     }
 
+    /** Makes the folder's archive the cluster's in place of another, unless the cluster has used it before, as it has an outdated folder's. */
+    void replaceArchiveIfNew(ClusterClient client) throws IOException {
+        Setting present = client.status().safeguards().archive();
+        Optional<String> other = named.filter(place -> present.isSet() && !place.equals(present.value()));
+        if (other.isPresent() && new ArchiveWitness(open(other.get()), config, present).isUnused()) {
+            client.safeguard(new Safeguards(label(other.get(), config), Setting.UNSET), true);
+            Errors.warn(err, "the cluster's archive is now " + other.get() + "; fill it with `idem archive`");
+        }
+    }
+
     /** Labels a place, and returns the setting that makes it the cluster's archive. */
     static Setting label(String place, ClusterConfig config) throws IOException {
         Setting setting = draw(place);

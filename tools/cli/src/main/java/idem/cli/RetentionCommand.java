@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.transport.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,10 +33,14 @@ final class RetentionCommand extends ClientCommand {
     private @Nullable String time;
 
     @Override
-    int call(ClusterClient client) throws IOException {
+    int call(ClusterClient client) throws IOException, InterruptedException {
         if (time != null) {
-            client.retain(
-                    parse(time), cluster.safeguards().choiceOf(client).store().isPresent());
+            Duration keep = parse(time);
+            cluster.require(Role.OPERATOR);
+            try (ClusterClient plain = cluster.connectWithoutWitness(patience())) {
+                cluster.safeguards().replaceArchiveIfNew(plain);
+            }
+            client.retain(keep, cluster.safeguards().choiceOf(client).store().isPresent());
         }
         ClusterStatus status = client.status();
         long keepMs = status.keepMs();

@@ -276,14 +276,12 @@ class ArchiveTest {
         Path next = Files.createDirectory(folder.resolve("next"));
         ClusterConfig.archiveIn(cluster(), next.toString());
 
-        assertThat(idem(2, "retention", "1s")).contains("idem cluster set --archive");
-        idem(0, "cluster", "set", "--archive", next);
-        idem(0, "retention", "1s");
+        assertThat(idem(0, "retention", "1s")).contains("archive is now " + next);
         awaitAPassOfTheRule();
 
         assertThat(idem(0, "runs")).contains("early");
         ClusterConfig.archiveIn(cluster(), archive().toString());
-        assertThat(idem(2, "archive")).contains("the cluster's archive is " + next);
+        assertThat(idem(2, "retention", "1s")).contains("the cluster's archive is " + next);
         ClusterConfig.archiveIn(
                 cluster(), Files.move(next, folder.resolve("mounted elsewhere")).toString());
         idem(0, "archive");
@@ -302,6 +300,8 @@ class ArchiveTest {
         idem(0, "cluster", "set", "--archive=off");
         assertThat(idem(0, "retention")).contains("not yet archived");
         assertThat(idem(0, "retention", "1d")).doesNotContain("archived");
+        idem(0, "cluster", "set", "--archive", archive());
+        assertThat(idem(0, "retention")).contains("not yet archived");
     }
 
     @Test

@@ -75,7 +75,8 @@ final class DeletionHandler {
                 .thenCompose(ledger -> doneOnceOnDisks(ledger, "the setting is changed"));
     }
 
-    void tick(Ledger ledger, long nowMs) {
+    /** The rule spares the runs of which a disk knows more than the ledger, until they are recovered. */
+    void tick(Ledger ledger, long nowMs, RecoveryHandler recovery) {
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
         boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
@@ -85,7 +86,10 @@ final class DeletionHandler {
         } else if (elapsedMs
                 >= Math.clamp(rule.keepMs() / STEPS_PER_PERIOD, SHORTEST_STEP.toMillis(), LONGEST_STEP.toMillis())) {
             countedUntilMs = nowMs;
-            var age = new Entry.Age(rule.clockMs(), rule.clockMs() + elapsedMs);
+            var age = new Entry.Age(
+                    rule.clockMs(),
+                    rule.clockMs() + elapsedMs,
+                    recovery.forgottenOn(ledger, _ -> true).keySet());
             var _ = (knowsArchive ? CompletableFuture.completedFuture(false) : ports.folderNamesArchive())
                     .thenComposeAsync(
                             isNew -> commit(isNew ? new Entry.AwaitArchive() : age, "by the retention rule"),

@@ -153,7 +153,7 @@ public final class Leadership implements BlobCatalogue {
             queue.tick(ledger);
             rewirer.tick(ledger, clock.millis());
             missingTwins.tick(ledger, clock.millis());
-            deletions.tick(ledger, clock.millis());
+            deletions.tick(ledger, clock.millis(), recovery);
         }
         runs.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());

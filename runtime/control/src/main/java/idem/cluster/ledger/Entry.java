@@ -196,7 +196,12 @@ public sealed interface Entry {
     @Tag(37)
     record AwaitArchive() implements Entry {}
 
-    /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up. */
+    /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up, but for the {@code spared} identities. */
     @Tag(34)
-    record Age(@Tag(1) long fromMs, @Tag(2) long toMs) implements Entry {}
+    record Age(
+            @Tag(1) long fromMs, @Tag(2) long toMs, @Tag(3) Set<String> spared) implements Entry {
+        public Age(long fromMs, long toMs) {
+            this(fromMs, toMs, Set.of());
+        }
+    }
 }

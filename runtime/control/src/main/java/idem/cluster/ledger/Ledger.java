@@ -205,7 +205,9 @@ public record Ledger(
             return with(roster);
         }
         RetentionRule later = deletions.rule().at(age.toMs(), runs);
-        return under(later).deleting(runs.stream().filter(later::hasExpired));
+        return under(later)
+                .deleting(runs.stream()
+                        .filter(run -> later.hasExpired(run) && !age.spared().contains(run.identity())));
     }
 
     private Ledger deleting(Stream<RunRecord> chosen) {

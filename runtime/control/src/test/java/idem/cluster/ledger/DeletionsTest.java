@@ -10,6 +10,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,16 @@ class DeletionsTest {
                 new Entry.Age(10, 20));
 
         assertThat(identities()).containsExactly("spared");
+    }
+
+    @Test
+    void theRuleSparesARunOfWhichADiskKnowsMore() {
+        submit("stump", Phase.FAILED);
+        submit("whole", Phase.FINISHED);
+
+        apply(new Entry.Retain(1, false), new Entry.Age(0, 10), new Entry.Age(10, 20, Set.of("stump")));
+
+        assertThat(identities()).containsExactly("stump");
     }
 
     @Test
