@@ -109,11 +109,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [jit-takes-the-wrong-rare-branch](jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
 - [judges-that-share-c2](judges-that-share-c2.md): Three judges shared the compiler whose work they judged.
+- [jvm-stdout-stops-the-node](jvm-stdout-stops-the-node.md): A node did not start if the JVM printed to standard output.
 - [kept-children-go-one-level-a-commit](kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
 - [kernel-copies-static-state-early](kernel-copies-static-state-early.md): A kernel copied static state that its loop never used.
 - [kernel-skips-an-inner-loops-last-test](kernel-skips-an-inner-loops-last-test.md): A vectorized loop ran on where an inner loop should have thrown.
 - [kernel-sums-a-boolean](kernel-sums-a-boolean.md): A loop that set a flag only in its last iteration failed to compile.
 - [kernel-takes-hold-of-a-null](kernel-takes-hold-of-a-null.md): A kernel threw for a branch that no iteration took.
+- [key-ignores-audit](key-ignores-audit.md): `submit --key --audit` took a run that had no tapes.
+- [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
+- [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
@@ -257,6 +261,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [results-lost-through-interim](results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
 - [results-out-waits-a-minute-for-each-result](results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
 - [results-share-three-disks](results-share-three-disks.md): A run's results went with three of twelve disks, and were still listed as saved.
+- [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
@@ -267,6 +272,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-check-fells-leader-after-leader](second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
+- [second-fetch-deletes-the-manifest](second-fetch-deletes-the-manifest.md): Repeating a finished download deleted its manifest.
 - [second-recovery-gives-numbers-again](second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
