@@ -10,6 +10,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,51 @@ class DeletionsTest {
         apply(new Entry.Restore(onAnOldDisk), new Entry.Restore(ofAnEarlierBuild), new Entry.Restore(ofAnotherHistory));
 
         assertThat(identities()).containsExactly("other");
+    }
+
+    @Test
+    void aRunThatARecoveryFindsIsNotArchivedThoughAnotherWithItsNumberWas() {
+        var archive = new Safeguards(Safeguards.Setting.of("/archive", 7), Safeguards.Setting.UNSET);
+        submit("run", Phase.FINISHED);
+        apply(
+                new Entry.Safeguard(archive, false, 0),
+                new Entry.Retain(1, false),
+                new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 7),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
+        assertThat(identities()).isEmpty();
+
+        apply(
+                new Entry.Restore(new RunListing(1, "other", null, null, List.of(), List.of())),
+                new Entry.Age(20, 30),
+                new Entry.Age(30, 40));
+
+        assertThat(identities()).containsExactly("other");
+    }
+
+    @Test
+    void aLogFromBeforeClustersKnewTheirArchivesDeletesWhatItDid() {
+        submit("archived", Phase.FINISHED);
+        submit("spared", Phase.FINISHED);
+
+        apply(
+                new Entry.Retain(1, true),
+                new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 0),
+                new Entry.Restore(ledger.runs().getFirst().listing()),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
+
+        assertThat(identities()).containsExactly("spared");
+    }
+
+    @Test
+    void theRuleSparesARunOfWhichADiskKnowsMore() {
+        submit("stump", Phase.FAILED);
+        submit("whole", Phase.FINISHED);
+
+        apply(new Entry.Retain(1, false), new Entry.Age(0, 10), new Entry.Age(10, 20, Set.of("stump")));
+
+        assertThat(identities()).containsExactly("stump");
     }
 
     @Test
