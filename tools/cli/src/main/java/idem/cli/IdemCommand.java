@@ -84,11 +84,17 @@ public final class IdemCommand {
         }
         // Most commands need this, and it takes less time than parsing their options does.
         Thread.ofPlatform().name("build").daemon().start(Build::describe);
-        System.exit(execute(
-                // Not System.out, which would hide a failure to write.
-                new PrintWriter(OwnOutput.open(), true, StandardCharsets.UTF_8),
-                new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-                arguments));
+        // Not System.out, which would hide a failure to write.
+        var out = new PrintWriter(OwnOutput.open(), true, StandardCharsets.UTF_8);
+        var err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+        for (String argument : arguments) {
+            // The JVM puts this for each byte that the locale's encoding lacks, so texts that differ would become one.
+            if (argument.indexOf('\uFFFD') >= 0) {
+                String problem = "the argument " + argument + " is not in the locale's encoding; write it in UTF-8, and set LC_ALL=C.UTF-8";
+                System.exit(Errors.badUsage(new CommandLine.ParameterException(commandLineFor(arguments).setOut(out).setErr(err), problem), arguments));
+            }
+        }
+        System.exit(execute(out, err, arguments));
     }
 
     /** Runs one command line, and returns its exit code. */

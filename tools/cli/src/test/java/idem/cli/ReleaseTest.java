@@ -13,6 +13,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Makes a release, unpacks it outside the sources, and uses it as a newcomer would. */
@@ -59,6 +61,18 @@ class ReleaseTest {
         assertThat(folder.resolve("my storms/target/surefire-reports/model.ModelTest.txt"))
                 .content()
                 .contains("Tests run: 1, Failures: 0, Errors: 0, Skipped: 0");
+    }
+
+    /** Cron, systemd and bare containers set no locale, or one that is not installed. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void anArgumentIsNeverGarbled() throws Exception {
+        String set = " idem reference hello --set region=$'Z\\xc3\\xbcrich' --out ";
+        succeed("unset LC_ALL LC_CTYPE LANG;" + set + "unset && LC_ALL=C" + set + "c");
+
+        assertThat(Files.readAllLines(folder.resolve("unset.manifest"))).contains("set region=Z\u00fcrich");
+        assertThat(Files.readAllLines(folder.resolve("c.manifest"))).contains("set region=Z\u00fcrich");
+        assertThat(succeed("LC_ALL=C idem runs --key $'Z\\xfcrich'; test $? = 2")).contains("UTF-8");
     }
 
     @Test
