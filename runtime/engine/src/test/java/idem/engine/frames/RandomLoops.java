@@ -20,10 +20,14 @@ final class RandomLoops {
     /** Seeds from here on also draw from {@code guards.txt}. The lower ones keep the loops that tests were written for. */
     static final long FIRST_SEED_WITH_GUARDS = 1_000_000;
 
+    /** These draw from {@code stores.txt} as well. */
+    static final long FIRST_SEED_WITH_STORES = 2_000_000;
+
     private static final int DEPTH = 5;
     private static final Pattern RULE = Pattern.compile("<([a-z]+)>");
     private static final Map<String, List<String>> GRAMMAR = readGrammar("loops.txt");
     private static final Map<String, List<String>> WITH_GUARDS = readGrammar("loops.txt", "guards.txt");
+    private static final Map<String, List<String>> WITH_STORES = readGrammar("loops.txt", "guards.txt", "stores.txt");
 
     private static final String PROGRAM = """
             package programs;
@@ -141,7 +145,7 @@ final class RandomLoops {
 
     private RandomLoops(long seed) {
         random = new Random(new SplittableRandom(seed).nextLong());
-        grammar = seed < FIRST_SEED_WITH_GUARDS ? GRAMMAR : WITH_GUARDS;
+        grammar = seed < FIRST_SEED_WITH_GUARDS ? GRAMMAR : seed < FIRST_SEED_WITH_STORES ? WITH_GUARDS : WITH_STORES;
     }
 
     /** Only the check turns {@code Math} into {@code StrictMath}, so that is done here for plain Java too. */

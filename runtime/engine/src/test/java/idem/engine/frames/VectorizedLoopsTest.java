@@ -49,6 +49,14 @@ class VectorizedLoopsTest {
                 .isGreaterThan(80);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEST, AVX2})
+    void soDoThoseWhoseStoresOverlap(String width) throws Exception {
+        assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_WITH_STORES, "200")))
+                .as("loops that ran in vectors")
+                .isGreaterThan(80);
+    }
+
     @Test
     void aKernelCopiesNoStaticStateThatTheLoopDoesNotUse() throws Exception {
         assertThat(run(WIDEST, StaticsInLoops.class)).isEqualTo("done");

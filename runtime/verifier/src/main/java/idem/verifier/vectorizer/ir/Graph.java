@@ -44,14 +44,19 @@ public final class Graph {
 
     /** {@return a new phi or loop, which must be {@link Node#close closed}} */
     public Node open(Operation operation, Node scope, Node first) {
-        return new Node(size++, operation, first.kind(), 0, "", List.of(scope, first));
+        return append(operation, first.kind(), 0, "", List.of(scope, first));
+    }
+
+    /** {@return a node that is shared with no other, and so comes after all that have been made} */
+    public Node append(Operation operation, Kind kind, long value, String symbol, List<Node> operands) {
+        return new Node(size++, operation, kind, value, symbol, operands);
     }
 
     /** {@return just this node, with no folding} */
     public Node node(Operation operation, Kind kind, long value, String symbol, List<Node> operands) {
         return known.computeIfAbsent(
                 List.of(operation, kind, value, symbol, operands),
-                _ -> new Node(size++, operation, kind, value, symbol, operands));
+                _ -> append(operation, kind, value, symbol, operands));
     }
 
     /** {@return a node with the value of an operation that needs no symbol} */

@@ -105,8 +105,9 @@ final class Effects {
     }
 
     void store(Type type, Node array, Node index, Node value, State state) {
-        // The serial number keeps apart two stores that are alike, since another may come between them.
-        roots.add(graph.node(
+        // Stores take effect in the order of their nodes, so none may be a node of an earlier trace.
+        // The serial number keeps apart the canonical copies of two that are alike.
+        roots.add(graph.append(
                 STORE,
                 Kind.VOID,
                 roots.size(),
