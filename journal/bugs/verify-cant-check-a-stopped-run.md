@@ -8,7 +8,7 @@ hung.
 **Cause.** It ran the reference to its end before it compared anything.
 
 **Fix.** For a manifest without a receipt, the reference is stopped once it has published every recorded name. The verdict is then
-`incomplete`, never `identical`. `--complete` makes such a record exit with 1, since one with results withheld looks the same, and
+`incomplete`, never `identical`. It [takes `--allow-incomplete`](verify-passes-withheld-results.md) not to exit with 1, since one with results withheld looks the same, and
 a record with no result at all always does. An object that overflows its stack
 [stops alone](verify-fills-the-heap-with-late-allocation.md).
 

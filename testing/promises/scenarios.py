@@ -627,7 +627,7 @@ class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing,
         time.sleep(10)
         self.lab.ask("cancel", run, must="D29", why="an object looped")
         self.lab.note("other_build", t0=t0, addresses=[self.lab.address(node)], build=labs.build_of(self.lab.builds[node]))
-        self.lab.ask("results", run, out=True, verify=[*self.clients.program(ENDLESS), "--set=doom=3"])
+        self.lab.ask("results", run, out=True, verify=[*self.clients.program(ENDLESS), "--set=doom=3", "--allow-incomplete"])
 
         simulate = self.lab.idem, "simulate", "tangle", f"--set=seed={self.seed}", "--nodes=5", f"--seed={self.seed}"
         self.lab.note("replays", outputs=[subprocess.run(simulate, capture_output=True, text=True).stdout for _ in range(2)])

@@ -4,6 +4,7 @@ import idem.reference.Reference.Served;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Milestones;
+import java.security.MessageDigest;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Chronicle {
     private final @Nullable Consumer<Served> tracer;
     private final @Nullable ChildSums childSums;
     private @Nullable TapeFollower follower;
+    private @Nullable TapeHasher tapeHasher;
     private Children share = Children.NONE;
     private byte[] milestones = {};
     private long served;
@@ -52,6 +54,10 @@ final class Chronicle {
         follower = tape;
     }
 
+    void hashTapeInto(MessageDigest digest) {
+        tapeHasher = new TapeHasher(digest);
+    }
+
     void created(Words argument) {
         add(CREATED, argument);
     }
@@ -61,6 +67,9 @@ final class Chronicle {
         served++;
         if (follower != null) {
             follower.began(request);
+        }
+        if (tapeHasher != null) {
+            tapeHasher.began(request);
         }
         request.type().served().increment();
         add(request.sender() * 65_536 + request.type().number(), request.arguments());
@@ -82,6 +91,9 @@ final class Chronicle {
         add(REPLIED, reply);
         if (follower != null) {
             follower.replied(reply);
+        }
+        if (tapeHasher != null) {
+            tapeHasher.replied(reply);
         }
     }
 

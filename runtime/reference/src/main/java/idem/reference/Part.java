@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So both ends of a channel are held to the same bytes, and parts that together cover all objects show what a whole run would.
  * No tape has the value of a future that was passed on, so an object is live too if a live one is given a future of its making.
+ * Nor has one the requests that were never served, so the senders of a live object that was left waiting are live too.
  */
 final class Part {
     private static final int WIRING = (int) ObjectIds.WIRING;
@@ -33,7 +34,7 @@ final class Part {
 
     private final CheckedProgram program;
     private final Tapes tapes;
-    private final boolean wasAllServed;
+    private final Reference.Troubled troubled;
     private final RequestTypes requestTypes;
     private final BitSet live = new BitSet();
     private final Map<Name, Promise<?>> passedOn = new ConcurrentHashMap<>();
@@ -43,8 +44,8 @@ final class Part {
     private final Map<Integer, TapedChannel> fromWiring = new HashMap<>();
     private final Map<TapedChannel, String> wrongRequests = new ConcurrentHashMap<>();
 
-    Part(CheckedProgram program, BitSet picked, Tapes tapes, boolean wasAllServed, RequestTypes requestTypes) {
-        this.wasAllServed = wasAllServed;
+    Part(CheckedProgram program, BitSet picked, Tapes tapes, Reference.Troubled troubled, RequestTypes requestTypes) {
+        this.troubled = troubled;
         this.program = program;
         this.tapes = tapes;
         this.requestTypes = requestTypes;
@@ -63,6 +64,11 @@ final class Part {
             added.andNot(live);
             live.or(added);
             added.stream().forEach(object -> wantMakersInRequests(object, wanted));
+            added.stream()
+                    .filter(troubled.waiting()::get)
+                    .flatMap(
+                            object -> IntStream.of(program.objects().get(object).senders()))
+                    .forEach(wanted::set);
             followChannelsFrom(added, wanted);
         }
         outgoing.removeIf(channel -> isLive(channel.receiver));
@@ -207,7 +213,9 @@ final class Part {
     private void receive(Request request, TapedChannel channel) {
         int index = channel.taken();
         Promise<?> promise = request.promise();
-        if (!channel.hasMore() && !wasAllServed) {
+        if (!channel.hasMore()
+                && (troubled.halted().get(channel.receiver)
+                        || troubled.waiting().get(channel.receiver))) {
             return;
         }
         if (!channel.hasMore() || !channel.take().is(request)) {

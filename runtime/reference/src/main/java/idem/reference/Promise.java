@@ -17,8 +17,8 @@ final class Promise<T> extends NamedFuture<T> {
     /** Where its failure came from. It is set before the reply is. */
     String[] route = NO_ROUTE;
 
-    private final String callee;
-    private final String method;
+    private String callee;
+    private String method;
     private final List<Runnable> waiters = new ArrayList<>();
     private volatile @Nullable Words reply;
     private volatile WeakReference<Object> shared = NOTHING;
@@ -55,6 +55,13 @@ final class Promise<T> extends NamedFuture<T> {
             }
         }
         return answer;
+    }
+
+    /** Says whose reply a future is that a tape had named before its request was sent. */
+    Promise<T> of(String knownCallee, String knownMethod) {
+        callee = knownCallee;
+        method = knownMethod;
+        return this;
     }
 
     Promise<?> furthest() {

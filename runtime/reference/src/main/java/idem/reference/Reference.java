@@ -5,6 +5,7 @@ import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -47,11 +48,15 @@ public final class Reference {
      */
     public record PartialOutcome(BitSet repeated, Outcome outcome, List<String> differences) {}
 
+    /** The wired objects that a record says have halted, or were left waiting. Only a request to one of those may be on no tape. */
+    public record Troubled(BitSet halted, BitSet waiting) {}
+
     private final CheckedProgram program;
     private final Map<Long, Consumer<Served>> tracers = new HashMap<>();
     private Consumer<LogMessage> log = _ -> {};
     private OptionalLong perturbation = OptionalLong.empty();
     private @Nullable Relief relief;
+    private List<MessageDigest> tapeDigests = List.of();
     private volatile RequestTypes requestTypes = new RequestTypes();
 
     public Reference(CheckedProgram program) {
@@ -71,6 +76,7 @@ public final class Reference {
     public Outcome runInPieces(PieceSink results) {
         var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
+        run.hashTapesInto(tapeDigests);
         return run.toEnd();
     }
 
@@ -90,14 +96,14 @@ public final class Reference {
         });
     }
 
-    /** Runs only the wired objects that are {@code picked}, and any whose futures those are given. The tapes stand in for the rest.
-     *
-     * @param wasAllServed false if the run ended in trouble, so that a request may be on no tape
+    /**
+     * Runs only the wired objects that are {@code picked}, any whose futures those are given, and the senders of those that were left
+     * waiting. The tapes stand in for the rest.
      */
-    public PartialOutcome runPart(BitSet picked, Tapes tapes, boolean wasAllServed, PieceSink results) {
+    public PartialOutcome runPart(BitSet picked, Tapes tapes, Troubled troubled, PieceSink results) {
         var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
-        Part part = run.restrictTo(picked, tapes, wasAllServed);
+        Part part = run.restrictTo(picked, tapes, troubled);
         return new PartialOutcome(part.live(), run.toEnd(), part.differences());
     }
 
@@ -137,6 +143,12 @@ public final class Reference {
     /** Gives {@code sink} all that the program logs, on the threads that write it. Otherwise that is dropped. */
     public Reference logging(Consumer<LogMessage> sink) {
         log = sink;
+        return this;
+    }
+
+    /** Has a whole run add the tape of each wired object, as an audited run would keep it, to the digest at that object's id. */
+    public Reference hashingTapes(List<MessageDigest> digests) {
+        tapeDigests = digests;
         return this;
     }
 

@@ -19,6 +19,7 @@ import idem.verifier.runtime.Forwarder;
 import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.WeakReference;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -66,6 +67,8 @@ final class Run {
     /** Null if all objects run. */
     private @Nullable Part part;
 
+    private List<MessageDigest> tapeDigests = List.of();
+
     Run(
             CheckedProgram program,
             PieceSink results,
@@ -86,22 +89,28 @@ final class Run {
     }
 
     /** Has only some objects run. It must come before {@link #toEnd}. */
-    Part restrictTo(BitSet picked, Tapes tapes, boolean wasAllServed) {
-        part = new Part(program, picked, tapes, wasAllServed, requestTypes);
+    Part restrictTo(BitSet picked, Tapes tapes, Reference.Troubled troubled) {
+        part = new Part(program, picked, tapes, troubled, requestTypes);
         return part;
+    }
+
+    /** Takes a digest for each wired object, or none at all. It must come before {@link #toEnd}. */
+    void hashTapesInto(List<MessageDigest> digests) {
+        tapeDigests = digests;
     }
 
     Promise<?> newPromise(long caller, long number, String callee, String method) {
         Promise<?> named = part == null ? null : part.passedOn(caller, number);
-        return named != null ? named : new Promise<>(caller, number, callee, method);
+        return named != null ? named.of(callee, method) : new Promise<>(caller, number, callee, method);
     }
 
     Outcome toEnd() {
         program.objects().forEach(this::create);
         program.requests().forEach(this::deliver);
-        wired.stream()
+        List<ActiveObject> live = wired.stream()
                 .filter(object -> part == null || part.isLive(object.id()))
-                .forEach(ActiveObject::start);
+                .toList();
+        live.forEach(ActiveObject::start);
         if (part != null) {
             part.start(this);
         }
@@ -113,7 +122,7 @@ final class Run {
         }
 
         List<ActiveObject> all =
-                Stream.concat(wired.stream(), troubledChildren.stream()).toList();
+                Stream.concat(live.stream(), troubledChildren.stream()).toList();
         return new Outcome(
                 wired.stream().map(ActiveObject::history).toList(),
                 childSums.total(),
@@ -141,6 +150,9 @@ final class Run {
                 .toList();
         Chronicle chronicle = new Chronicle(id, tracers.get(id), null);
         chronicle.compareWith(part == null ? null : part.followerOf(id));
+        if (!tapeDigests.isEmpty()) {
+            chronicle.hashTapeInto(tapeDigests.get(wired.size()));
+        }
         wired.add(new ActiveObject(
                 this,
                 new WiredReference(id, object.name(), id),

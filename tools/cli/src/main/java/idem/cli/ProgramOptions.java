@@ -192,8 +192,8 @@ final class ProgramOptions {
         if (settings.isEmpty()) {
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
         }
-        orderSettingsAs(recorded);
-    }
+// The earliest manifests name no settings, so those must be typed again as they were.
+orderSettingsAs(recorded.isEmpty() ? settingsAsTyped() : recorded); }
 
     boolean hasSeveralSettings() {
         return settings.size() > 1;
@@ -202,9 +202,7 @@ final class ProgramOptions {
     /** Applies the settings in the order of a run's record, which up to version 0.2.0 was not sorted. It must come before the check. */
     synchronized void orderSettingsAs(List<String> recorded) {
         if (Set.copyOf(recorded)
-                .equals(settings.entrySet().stream()
-                        .map(ProgramOptions::asRecorded)
-                        .collect(Collectors.toSet()))) {
+                .equals(Set.copyOf(settingsAsTyped()))) {
             recordedOrder = recorded;
         }
     }
@@ -263,7 +261,9 @@ final class ProgramOptions {
         return ordered;
     }
 
-    private static String asRecorded(Map.Entry<String, String> setting) {
+    private List<String> settingsAsTyped() { return settings.entrySet().stream().map(ProgramOptions::asRecorded).toList(); }
+
+private static String asRecorded(Map.Entry<String, String> setting) {
         return setting.getKey() + "=" + setting.getValue();
     }
 

@@ -37,6 +37,8 @@ final class ReplayCommand extends Subcommand {
     @Mixin
     private ManifestOption manifest = new ManifestOption();
 
+    private boolean differs;
+
     @Override
     public Integer call() {
         Manifest recorded = manifest.load(results).manifest();
@@ -45,21 +47,18 @@ final class ReplayCommand extends Subcommand {
         if (id < 0) {
             throw CommandException.badUsage("the run has no wired object '" + object + "'; its manifest lists them");
         }
-        program.setByDefault(recorded.provenance().settings());
-        program.chooseByDefault(recorded.provenance().entry());
+        RecordCheck check = RecordCheck.of(recorded, program, results, false, this::report);
         var picked = new BitSet();
         picked.set(id);
         var log = new LogPrinter(stderr(), false);
-        PartialAudit audit;
         try {
-            audit = PartialAudit.of(picked, program.check(), recorded, results, log::addNow, stderr());
+            report(PartialAudit.of(picked, check, recorded, results, log::addNow, stderr())
+                    .differences());
         } finally {
             log.finish();
         }
-        audit.differences().stream().map(Table::printable).forEach(stdout()::println);
-        if (!audit.differences().isEmpty()) {
-            stdout().println(
-                            "different: with this program and input, " + object + " does not do what the run recorded");
+        if (differs) {
+            stdout().println("different: the reference does not confirm this record of " + object);
             return ExitCode.RUN_FAILED;
         }
         stdout().printf(
@@ -68,5 +67,10 @@ final class ReplayCommand extends Subcommand {
                         object,
                         histories.get(id).served());
         return ExitCode.DONE;
+    }
+
+    private void report(List<String> differences) {
+        differences.stream().map(Table::printable).forEach(stdout()::println);
+        differs |= !differences.isEmpty();
     }
 }

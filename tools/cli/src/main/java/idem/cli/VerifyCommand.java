@@ -5,7 +5,6 @@ import idem.cli.archive.ArchivedRun;
 import idem.cli.manifest.Account;
 import idem.cli.manifest.Divergence;
 import idem.cli.manifest.Hashes;
-import idem.cli.manifest.InputHasher;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ProgramMatch;
 import idem.cli.manifest.ResultHashes;
@@ -14,27 +13,26 @@ import idem.cli.report.Ending;
 import idem.cli.report.Json;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.Table;
-import idem.cluster.ledger.InputHashes;
 import idem.cluster.transport.Sha256;
 import idem.reference.Reference;
 import idem.reference.RunAbortedException;
-import idem.verifier.FolderInput;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
-import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,12 +69,25 @@ final class VerifyCommand extends Subcommand {
     private PartOptions part = new PartOptions();
 
     /**
-     * Catches a record from which results were withheld; there is no gain to measure. It is off since the true record
-     * of a stopped run looks the same. Turn it on whenever a whole run is expected. See
-     * journal/bugs/verify-cant-check-a-stopped-run.md.
+     * Gains a verdict on a run that was stopped. It is off since a record from which results were withheld looks the same. Turn it on
+     * when the run is known not to have finished. See journal/bugs/verify-passes-withheld-results.md.
      */
-    @Option(names = "--complete", description = "Exit with 1 unless the record is of a run that went on to its end.")
+    @Option(
+            names = "--allow-incomplete",
+            description = "Accept the record of a run that had not finished, and compare what it had saved.")
+    private boolean allowsIncomplete;
+
+    @Option(names = "--complete", description = "Don't, even with --allow-incomplete. This is the default.")
     private boolean mustBeComplete;
+
+    /**
+     * Gains a verdict on a bundled example whose code has since changed. It is off since forged histories look the same. Turn it on
+     * for a run of an earlier release. See journal/bugs/verify-passes-an-edited-example-manifest.md.
+     */
+    @Option(
+            names = "--allow-changed-example",
+            description = "Judge a bundled example that has changed since the run by its input and results alone.")
+    private boolean allowsChangedExample;
 
     @Option(
             names = "--signer",
@@ -94,7 +105,7 @@ final class VerifyCommand extends Subcommand {
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
-    private List<String> aboutPart = List.of();
+    private final List<String> aboutPart = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
@@ -126,43 +137,20 @@ final class VerifyCommand extends Subcommand {
                             .put("differences", differences));
             return ExitCode.RUN_FAILED;
         }
-        // What is cheap to check is said at once, since the reference may take long, or refuse what was altered.
-        List<String> settings = recorded.provenance().settings();
-        program.setByDefault(settings);
-        program.chooseByDefault(recorded.provenance().entry());
-        InputHashes given = program.inputHashes();
-        // A manifest of an earlier release names no settings.
-        if (!settings.isEmpty() && !Set.copyOf(settings).equals(Set.copyOf(given.settings()))) {
-            report(List.of("the run had the settings " + String.join(" ", settings) + ", and not those of --set"));
-        }
-        report(Hashes.differences("input file", recorded.provenance().inputs(), given.byName(), "the input"));
-        if (part.isGiven()) {
-            report(Hashes.differences(
-                    "result",
-                    recorded.published(),
-                    hashesOf(recorded.published().keySet()),
-                    tapes().toString()));
-        } else if (results != null) {
-            report(Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
-        }
-        Candidate candidate = Candidate.of(program);
-        var match = new ProgramMatch(recorded.provenance(), candidate.provenance());
-        report(match.differences());
-        match.notes().forEach(note -> stderr().println(Table.printable("note: " + note)));
-
+        RecordCheck check = RecordCheck.of(recorded, program, results, allowsChangedExample, this::report);
         Account account = recorded.account();
         if (part.isGiven()) {
-            comparePart(recorded, candidate.program());
+            comparePart(recorded, check);
         } else if (account == null) {
-            compareSaved(recorded.published(), candidate.program());
+            compareSaved(recorded.published(), check.program());
         } else {
-            compareAll(recorded.published(), account, candidate.program(), match);
+            compareAll(recorded, account, check.program(), check.match());
         }
         fast.reportIn(json);
         json.print(
                 conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
                 verdict.put("identity", recorded.identity())
-                        .put("notes", match.notes())
+                        .put("notes", check.notes())
                         .put("differences", differences));
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
     }
@@ -189,23 +177,20 @@ final class VerifyCommand extends Subcommand {
         return results;
     }
 
-    private Map<String, String> hashesOf(Set<String> names) {
-        return names.stream()
-                .filter(name -> WiredPublisher.isResultName(name) && Files.isRegularFile(tapes().resolve(name)))
-                .collect(Collectors.toMap(name -> name, name -> Setup.attempt(() -> Sha256.of(tapes().resolve(name)))));
-    }
-
-    private void comparePart(Manifest recorded, CheckedProgram checked) {
+    private void comparePart(Manifest recorded, RecordCheck check) {
+        CheckedProgram checked = check.program();
         PartOptions.Pick pick = part.pick(checked.objects().size());
-        PartialAudit audit = PartialAudit.of(pick.objects(), checked, recorded, tapes(), _ -> {}, stderr());
+        PartialAudit audit = PartialAudit.of(pick.objects(), check, recorded, tapes(), _ -> {}, stderr());
         report(audit.differences());
-        aboutPart = List.of(
+        Collections.addAll(
+                aboutPart,
                 String.format(
                         Locale.ROOT,
                         "holds in part: the reference confirms the program, the input, and %,d of the %,d objects",
                         audit.repeated(),
                         checked.objects().size()),
                 pick.worth());
+        audit.aboutChildren().ifPresent(aboutPart::add);
         verdict.put("identical", false)
                 .put("complete", true)
                 .put("objects", checked.objects().size())
@@ -213,9 +198,14 @@ final class VerifyCommand extends Subcommand {
                 .put("worth", pick.worth());
     }
 
-    private void compareAll(Map<String, String> saved, Account recorded, CheckedProgram checked, ProgramMatch match) {
+    private void compareAll(Manifest manifest, Account recorded, CheckedProgram checked, ProgramMatch match) {
+        Map<String, String> saved = manifest.published();
+        List<MessageDigest> tapes = Stream.generate(Sha256::digest)
+                .limit(manifest.hasTapes() ? checked.objects().size() : 0)
+                .toList();
         var published = new ResultHashes();
-        Outcome outcome = ReferenceProgress.run(new Reference(checked), published::add, saved.size(), stderr());
+        Outcome outcome = ReferenceProgress.run(
+                new Reference(checked).hashingTapes(tapes), published::add, saved.size(), stderr());
         outcome.thrown().describe().ifPresent(warning -> Errors.warn(stderr(), warning));
         Account repeated = Account.of(outcome);
         report(Hashes.differences("result", saved, published.byName(), "the reference's run"));
@@ -224,11 +214,22 @@ final class VerifyCommand extends Subcommand {
         Account account = match.isOtherBuild() ? recorded.wordedLike(repeated) : recorded;
         List<String> inAccount = account.differencesFrom(repeated);
         var suspects = new Suspects(account, repeated, senders);
-        isJudgedByResults = match.isChangedExample() && (suspects.count() > 0 || !inAccount.isEmpty());
+        boolean mayHaveChanged = match.isChangedExample() && (suspects.count() > 0 || !inAccount.isEmpty());
+        isJudgedByResults = mayHaveChanged && allowsChangedExample;
+        if (mayHaveChanged && !allowsChangedExample && differences.isEmpty()) {
+            stderr().println(
+                            "note: the results are the same; if the example has changed since the run, give --allow-changed-example");
+        }
         if (!isJudgedByResults) {
             report(inAccount);
             if (suspects.count() > 0) {
                 explain(suspects);
+            } else if (manifest.hasTapes()) {
+                report(Hashes.differences(
+                        "tape",
+                        manifest.tapes(),
+                        repeated.tapes(id -> Sha256.of(tapes.get(id))),
+                        "the reference's run"));
             }
         } else if (account.troubles().isEmpty() != outcome.succeeded()) {
             report(List.of(
@@ -247,8 +248,10 @@ final class VerifyCommand extends Subcommand {
     private void compareSaved(Map<String, String> saved, CheckedProgram checked) {
         if (saved.isEmpty()) {
             report(List.of("the manifest has neither a receipt nor a result, so there is nothing to confirm"));
-        } else if (mustBeComplete) {
-            report(List.of("the manifest has no receipt, so results may be missing from it"));
+        } else if (mustBeComplete || !allowsIncomplete) {
+            report(
+                    List.of(
+                            "the manifest has no receipt, so results may be missing from it; if the run had not finished, give --allow-incomplete"));
         } else {
             report(Hashes.differences("result", saved, publish(saved, checked), "the reference's run"));
         }
@@ -343,7 +346,7 @@ final class VerifyCommand extends Subcommand {
         String checked = "the program, the input and " + hashes;
         if (account == null) {
             return List.of("incomplete: the run had not finished, so only the "
-                    + recorded.results().size() + " that it had saved were compared; the reference confirms "
+                    + recorded.published().size() + " that it had saved were compared; the reference confirms "
                     + checked);
         }
         return List.of(
@@ -356,12 +359,5 @@ final class VerifyCommand extends Subcommand {
     private void report(List<String> lines) {
         lines.stream().map(Table::printable).forEach(stdout()::println);
         differences.addAll(lines);
-    }
-
-    private static Map<String, String> hashesIn(Path folder) {
-        if (!Files.isDirectory(folder)) {
-            throw CommandException.badUsage(folder + " is not a folder; give --out the run's results, or leave it out");
-        }
-        return InputHasher.hash(new FolderInput(folder));
     }
 }

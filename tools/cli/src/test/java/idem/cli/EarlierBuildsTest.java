@@ -70,17 +70,18 @@ class EarlierBuildsTest {
                 .replaceFirst("(program \\w+) \\w+", "$1 0")
                 .replaceFirst("receipt \\w+", "receipt 0")
                 .replace("\nend", "\nobject 1 0 0000 gone\nend");
-        Invocation verify = verify("hello", manifest);
+        assertThat(verify("hello", manifest).exitCode()).isOne();
+        Invocation verify = verifyChanged("hello", manifest);
         assertThat(verify.exitCode()).as(verify.out()).isZero();
         assertThat(verify.out()).startsWith("same results: the example hello has changed since the run");
 
-        assertThat(verify("hello", manifest.replaceFirst("result \\w+", "result 0"))
+        assertThat(verifyChanged("hello", manifest.replaceFirst("result \\w+", "result 0"))
                         .out())
                 .contains("in the reference's run differs", "different: ");
-        assertThat(verify("hello", manifest.replace("\nchildren", "\ntrouble gone halted\nchildren"))
+        assertThat(verifyChanged("hello", manifest.replace("\nchildren", "\ntrouble gone halted\nchildren"))
                         .out())
                 .contains("the run failed, but the reference's succeeds", "different: ");
-        assertThat(verify("rally", manifest).out()).contains("the program rally is not the hello");
+        assertThat(verifyChanged("rally", manifest).out()).contains("the program rally is not the hello");
     }
 
     @Test
@@ -114,6 +115,10 @@ class EarlierBuildsTest {
 
     private Invocation verify(String example, String manifest) throws IOException {
         return Invocation.of("verify", example, "--manifest", write(manifest));
+    }
+
+    private Invocation verifyChanged(String example, String manifest) throws IOException {
+        return Invocation.of("verify", example, "--manifest", write(manifest), "--allow-changed-example");
     }
 
     private Path write(String manifest) throws IOException {

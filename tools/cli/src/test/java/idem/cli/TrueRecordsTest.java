@@ -160,7 +160,8 @@ class TrueRecordsTest {
         editManifest("(?s)result \\w+ name.txt.*", "end\n");
         editManifest("calm", "overflow");
 
-        Invocation verify = echo("verify");
+        assertThat(echo("verify").exitCode()).isOne();
+        Invocation verify = Invocation.of("verify", jar, "--input", input, "--out", out, "--allow-incomplete");
         assertThat(verify.exitCode()).as(verify.out() + verify.err()).isZero();
         assertThat(verify.out()).startsWith("incomplete").doesNotContain("identical");
         assertThat(Invocation.of("verify", jar, "--input", input, "--out", out, "--complete")
@@ -261,7 +262,8 @@ class TrueRecordsTest {
         Files.delete(out.resolve("name.txt"));
         editManifest("(?s)result \\w+ name.txt.*", "end\n");
         editManifest("calm", mode);
-        return inAProcess("JAVA_TOOL_OPTIONS='" + javaOptions + "' idem verify echo.jar --input input --out out")
+        return inAProcess("JAVA_TOOL_OPTIONS='" + javaOptions
+                        + "' idem verify echo.jar --input input --out out --allow-incomplete")
                 .output();
     }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,9 +136,10 @@ class VerifyCommandTest {
     @Test
     void theRecordOfAnUnfinishedRunVouchesOnlyForItsResults() throws IOException {
         edit("(?s)receipt .*", "end\n");
-        assertThat(verify().out()).startsWith("incomplete").contains("the run had not finished");
+        assertThat(differences()).contains("--allow-incomplete");
+        assertThat(verify("--allow-incomplete").out()).startsWith("incomplete").contains("the run had not finished");
         edit("result \\w", "result x");
-        assertThat(differences()).contains("sum.txt in the reference's run differs");
+        assertThat(differences("--allow-incomplete")).contains("sum.txt in the reference's run differs");
     }
 
     @ParameterizedTest
@@ -163,12 +165,13 @@ class VerifyCommandTest {
         return Invocation.of("reference", jar, "--input", input, "--out", results);
     }
 
-    private Invocation verify() {
-        return Invocation.of("verify", jar, "--input", input, "--out", out);
+    private Invocation verify(String... options) {
+        return Invocation.of(Stream.concat(Stream.of("verify", jar, "--input", input, "--out", out), Stream.of(options))
+                .toArray());
     }
 
-    private String differences() {
-        Invocation verify = verify();
+    private String differences(String... options) {
+        Invocation verify = verify(options);
         assertThat(verify.exitCode()).as(verify.out() + verify.err()).isEqualTo(ExitCode.RUN_FAILED);
         assertThat(verify.out().lines().toList().getLast()).startsWith("different");
         return verify.out();

@@ -10,8 +10,12 @@ import idem.reference.Reference;
 import idem.reference.Tapes;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.outcome.Failure;
+import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.TapeFormat;
+import idem.verifier.outcome.Wait;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.ObjectIds;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -64,8 +68,7 @@ class TapesTest {
                     .forEach(picked::set);
 
             Reference.PartialOutcome found = new Reference(program)
-                    .runPart(
-                            picked, tapesIn(results, program), subject.outcome().succeeded(), (_, _, _) -> {});
+                    .runPart(picked, tapesIn(results, program), troubledIn(subject.outcome()), (_, _, _) -> {});
 
             assertThat(found.differences()).isEmpty();
             picked.stream()
@@ -73,6 +76,18 @@ class TapesTest {
                                     found.outcome().histories().get(id).hash())
                             .isEqualTo(subject.outcome().histories().get(id).hash()));
         }
+    }
+
+    private static Reference.Troubled troubledIn(Outcome outcome) {
+        return new Reference.Troubled(
+                wiredAmong(outcome.failures().stream().mapToLong(Failure::id)),
+                wiredAmong(outcome.waits().stream().mapToLong(Wait::id)));
+    }
+
+    private static BitSet wiredAmong(LongStream ids) {
+        return ids.filter(id -> !ObjectIds.isChild(id))
+                .mapToInt(Math::toIntExact)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     /** Faults are mostly over by the end, so one more node is killed while the tapes are being saved. */

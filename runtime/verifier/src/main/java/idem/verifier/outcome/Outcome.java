@@ -32,8 +32,8 @@ public record Outcome(
         @Tag(5) List<Wait> waits,
         @Tag(6) Thrown thrown,
         @Tag(7) Traces traces) {
-    private static final int MOST_MESSAGES = 1_000;
-    private static final int MOST_LISTED = 10_000;
+    public static final int MOST_MESSAGES = 1_000;
+    public static final int MOST_LISTED = 10_000;
 
     /** Makes an outcome in which nothing is known to have thrown into a future. */
     public Outcome(

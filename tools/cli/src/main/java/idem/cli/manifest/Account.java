@@ -3,9 +3,14 @@ package idem.cli.manifest;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.TapeFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What the objects of a finished run did.
@@ -16,6 +21,19 @@ import java.util.function.Function;
 public record Account(String receipt, List<History> histories, Children children, List<String> troubles) {
     public static Account of(Outcome outcome) {
         return new Account(outcome.receipt(), outcome.histories(), outcome.children(), outcome.report());
+    }
+
+    /** Says whether the receipt is the hash of the histories that are listed with it. */
+    public boolean addsUp() {
+        return receipt.equals(new Outcome(histories, children, Map.of(), List.of(), List.of()).receipt());
+    }
+
+    /** Names the tapes that an audited run with these histories has, each with the hash that goes with its object's id. */
+    public Map<String, String> tapes(IntFunction<String> hashOf) {
+        return IntStream.range(0, histories.size())
+                .filter(id -> histories.get(id).served() > 0)
+                .boxed()
+                .collect(Collectors.toMap(id -> TapeFormat.nameOf(id), hashOf::apply));
     }
 
     /** Returns another build's account with its troubles as this build lists them, where they are the reference's. */

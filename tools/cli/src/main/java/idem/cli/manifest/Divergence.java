@@ -47,7 +47,7 @@ public final class Divergence {
     }
 
     /** Objects of different names are not compared: {@link Account} reports that the wiring differs. */
-    static boolean existsBetween(History was, History is) {
+    public static boolean existsBetween(History was, History is) {
         return was.name().equals(is.name())
                 && (was.hash() != is.hash()
                         || was.served() != is.served()

@@ -9,6 +9,7 @@ import idem.verifier.outcome.TapeFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,10 @@ public record Manifest(
         Provenance provenance,
         Map<String, String> results,
         @Nullable Account account) {
+    private static final String CONFIRMED = "confirmed";
+    private static final String SPOT_CHECKS = "spot-checks";
     private static final String AUDIT = "audit";
+    private static final String DISPUTED = "disputed";
 
     public Manifest {
         results = new TreeMap<>(results);
@@ -73,16 +77,16 @@ public record Manifest(
     public static List<String> checksOf(Origin origin, String error, boolean areAllProven) {
         List<String> words = new ArrayList<>();
         if (origin.checks().confirm() && areAllProven) {
-            words.add("confirmed");
+            words.add(CONFIRMED);
         }
         if (origin.checks().spot()) {
-            words.add("spot-checks");
+            words.add(SPOT_CHECKS);
         }
         if (origin.checks().audit()) {
             words.add(AUDIT);
         }
         if (RunState.disputesResults(error)) {
-            words.add("disputed");
+            words.add(DISPUTED);
         }
         return words;
     }
@@ -104,6 +108,19 @@ public record Manifest(
         return hasAll && hasMore;
     }
 
+    /** Says whether {@link #checksOf} could have given these {@link #checks}. */
+    public boolean hasPossibleChecks() {
+        return Set.of(isConfirmed() ? CONFIRMED : SPOT_CHECKS, AUDIT, DISPUTED).containsAll(checks);
+    }
+
+    public boolean isConfirmed() {
+        return checks.contains(CONFIRMED);
+    }
+
+    public boolean isDisputed() {
+        return checks.contains(DISPUTED);
+    }
+
     public boolean hasTapes() {
         return checks.contains(AUDIT);
     }
@@ -113,5 +130,12 @@ public record Manifest(
         Map<String, String> own = new TreeMap<>(results);
         own.keySet().removeIf(name -> hasTapes() && TapeFormat.isTape(name));
         return own;
+    }
+
+    /** Returns the other {@link #results}. */
+    public Map<String, String> tapes() {
+        Map<String, String> tapes = new TreeMap<>(results);
+        tapes.keySet().removeAll(published().keySet());
+        return tapes;
     }
 }

@@ -70,9 +70,7 @@ public final class ManifestText {
         if (account != null) {
             lines.add("receipt " + account.receipt());
             account.troubles().forEach(trouble -> lines.add("trouble " + escape(trouble)));
-            Children children = account.children();
-            lines.add("children " + children.count() + " " + children.served() + " "
-                    + HEX.toHexDigits(children.digest()));
+            lines.add(lineOf(account.children()));
             for (History history : account.histories()) {
                 String milestones = history.milestones().length == 0 ? "-" : HEX.formatHex(history.milestones());
                 lines.add("object " + history.served() + " " + HEX.toHexDigits(history.hash()) + " " + milestones + " "
@@ -81,6 +79,10 @@ public final class ManifestText {
         }
         lines.add("end\n");
         return String.join("\n", lines);
+    }
+
+    public static String lineOf(Children children) {
+        return "children " + children.count() + " " + children.served() + " " + HEX.toHexDigits(children.digest());
     }
 
     /** Reads a manifest, or throws {@link InvalidInputException} with the line that is wrong. */

@@ -19,6 +19,9 @@ public record ProgramMatch(Provenance recorded, Provenance given) {
             return List.of("the classes of " + given.name() + " are not those of the " + recorded.name()
                     + " in the manifest: a library has changed, or it is another of the jar's programs");
         }
+        if (!recorded.entry().isEmpty() && !recorded.entry().equals(given.entry())) {
+            return List.of("the run's program was " + recorded.entry() + ", and this is another");
+        }
         return List.of();
     }
 
@@ -38,6 +41,9 @@ public record ProgramMatch(Provenance recorded, Provenance given) {
         if (!hasSameClasses() && !isExample() && differences().isEmpty()) {
             notes.add("the jar is the same; each build rewrites its classes otherwise, so libraries outside it are"
                     + " judged only by what they did");
+        }
+        if (isChangedExample()) {
+            notes.add("the classes of the example are not those of the run, so it is judged only by what it did");
         }
         return notes;
     }

@@ -13,6 +13,7 @@ final class Troubles {
     private static final Pattern LOCATION = Pattern.compile(" at \\S+:\\d+(?=: | for )");
     private static final Pattern REST = Pattern.compile("([\\d,]+) more (halted|were left waiting)");
     private static final Pattern WITHOUT_MESSAGE = Pattern.compile(".* halted in [^:]+: [\\w.$]+");
+    private static final Pattern MESSAGE = Pattern.compile("(?s)( halted in .+?: [\\w.$]+):.*");
     private static final String CUT = "...";
 
     private Troubles() {}
@@ -46,7 +47,15 @@ final class Troubles {
                 || (was.startsWith(is + ": ") && WITHOUT_MESSAGE.matcher(is).matches());
     }
 
-    private static String withoutLocation(String line) {
+    static boolean isRest(String line) {
+        return REST.matcher(line).matches();
+    }
+
+    static String withoutMessage(String line) {
+        return MESSAGE.matcher(line).replaceFirst("$1");
+    }
+
+    static String withoutLocation(String line) {
         return LOCATION.matcher(line).replaceFirst("");
     }
 }
