@@ -34,7 +34,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -192,8 +191,9 @@ final class ProgramOptions {
         if (settings.isEmpty()) {
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
         }
-// The earliest manifests name no settings, so those must be typed again as they were.
-orderSettingsAs(recorded.isEmpty() ? settingsAsTyped() : recorded); }
+        // The earliest manifests name no settings, so those must be typed again as they were.
+        orderSettingsAs(recorded.isEmpty() ? settingsAsTyped() : recorded);
+    }
 
     boolean hasSeveralSettings() {
         return settings.size() > 1;
@@ -201,8 +201,7 @@ orderSettingsAs(recorded.isEmpty() ? settingsAsTyped() : recorded); }
 
     /** Applies the settings in the order of a run's record, which up to version 0.2.0 was not sorted. It must come before the check. */
     synchronized void orderSettingsAs(List<String> recorded) {
-        if (Set.copyOf(recorded)
-                .equals(Set.copyOf(settingsAsTyped()))) {
+        if (Set.copyOf(recorded).equals(Set.copyOf(settingsAsTyped()))) {
             recordedOrder = recorded;
         }
     }
@@ -261,9 +260,11 @@ orderSettingsAs(recorded.isEmpty() ? settingsAsTyped() : recorded); }
         return ordered;
     }
 
-    private List<String> settingsAsTyped() { return settings.entrySet().stream().map(ProgramOptions::asRecorded).toList(); }
+    private List<String> settingsAsTyped() {
+        return settings.entrySet().stream().map(ProgramOptions::asRecorded).toList();
+    }
 
-private static String asRecorded(Map.Entry<String, String> setting) {
+    private static String asRecorded(Map.Entry<String, String> setting) {
         return setting.getKey() + "=" + setting.getValue();
     }
 

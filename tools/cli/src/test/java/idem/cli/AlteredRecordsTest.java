@@ -122,7 +122,7 @@ class AlteredRecordsTest {
 
     @Test
     void childrenAreComparedAsFarAsAPartCanTell() throws IOException {
-        assertThat(ask("verify", "--part=2/5").out()).containsPattern("these objects add children 0 0  \\w{16}");
+        assertThat(ask("verify", "--part=2/5").out()).containsPattern("these objects add children 0 0 \\w{16}");
         edit("children 1 1 \\w+", "children 1 1 0");
         forgeTheReceipt();
         assertNoWayPasses();
