@@ -6,8 +6,8 @@
 
 **Cause.** Only `idem results` looked at which are unconfirmed.
 
-**Fix.** The dashboard's list has each result's state. Its count of results still includes them, as that of `idem status` does.
+**Fix.** The dashboard's list has each result's state. Its figure of saved results leaves them out, and `idem status` says how many there are.
 
-**Test.** `AroundARecoveryTest.theDashboardMarksAResultThatIsUnconfirmed`, which fails without the fix.
+**Test.** `AroundARecoveryTest.theDashboardMarksAResultThatIsUnconfirmed`, which fails without the fix, and `RunReportTest.aCountOfResultsSaysHowManyAreUnconfirmed`.
 
 **Cost.** None.

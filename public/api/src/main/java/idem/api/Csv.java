@@ -84,8 +84,7 @@ public final class Csv extends Table {
             if (count == 0) {
                 return splits;
             }
-            splits.add(
-                    new CsvSplit(file, header, markOfFile(), start, rows.position(), linesBefore, firstRow, count));
+            splits.add(new CsvSplit(file, header, markOfFile(), start, rows.position(), linesBefore, firstRow, count));
         }
     }
 

@@ -9,8 +9,7 @@ import java.util.stream.IntStream;
  * @param spaced whether spaces follow its separators, in which case no field's leading spaces count
  * @param end where in the file it ends, on {@code lastLine}
  */
-record CsvHeader(
-        List<String> columns, byte separator, boolean spaced, long line, long lastLine, long end) {
+record CsvHeader(List<String> columns, byte separator, boolean spaced, long line, long lastLine, long end) {
     static CsvHeader of(CsvScanner row, byte separator) {
         List<String> columns =
                 IntStream.range(0, row.fields()).mapToObj(row::text).toList();

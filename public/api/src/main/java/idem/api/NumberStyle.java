@@ -38,7 +38,9 @@ final class NumberStyle {
                     String text = rows.text(field);
                     boolean withPoint = plain(text, POINT).isPresent();
                     boolean withComma = plain(text, COMMA).isPresent();
-                    if (withPoint || withComma || (field == column && !MISSING.matcher(text).matches())) {
+                    if (withPoint
+                            || withComma
+                            || (field == column && !MISSING.matcher(text).matches())) {
                         notPoint |= !withPoint;
                         notComma |= !withComma;
                     }

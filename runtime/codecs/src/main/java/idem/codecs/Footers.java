@@ -130,7 +130,8 @@ final class Footers {
         ByteArrayOutputStream again = new ByteArrayOutputStream();
         Util.writeFileMetaData(metadata, again);
         return Arrays.equals(again.toByteArray(), footer)
-                && metadata.getSchema().subList(1, metadata.getSchemaSize())
+                && metadata.getSchema()
+                        .subList(1, metadata.getSchemaSize())
                         .equals(fields.stream().map(Schemas::elementOf).toList());
     }
 

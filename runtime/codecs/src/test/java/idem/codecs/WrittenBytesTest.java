@@ -7,19 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.api.Column;
 import idem.api.Input;
 import idem.api.InputFile;
+import idem.api.InvalidInputException;
 import idem.api.Table;
 import idem.api.TableWriter;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
-import idem.api.InvalidInputException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -114,7 +114,9 @@ class WrittenBytesTest {
         byte[] bytes = table.finish();
         List<String> columns = Table.open(InputFile.of("t.parquet", bytes)).columns();
         List<List<String>> written = textsOf(bytes, columns);
-        int footer = bytes.length - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8) - 8;
+        int footer = bytes.length
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8)
+                - 8;
         List<Integer> misread = new ArrayList<>();
         for (int bit = 0; bit < bytes.length * Byte.SIZE; bit += bit < footer * Byte.SIZE ? 7 : 1) {
             byte[] damaged = bytes.clone();

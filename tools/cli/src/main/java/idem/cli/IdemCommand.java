@@ -90,8 +90,12 @@ public final class IdemCommand {
         for (String argument : arguments) {
             // The JVM puts this for each byte that the locale's encoding lacks, so texts that differ would become one.
             if (argument.indexOf('\uFFFD') >= 0) {
-                String problem = "the argument " + argument + " is not in the locale's encoding; write it in UTF-8, and set LC_ALL=C.UTF-8";
-                System.exit(Errors.badUsage(new CommandLine.ParameterException(commandLineFor(arguments).setOut(out).setErr(err), problem), arguments));
+                String problem = "the argument " + argument
+                        + " is not in the locale's encoding; write it in UTF-8, and set LC_ALL=C.UTF-8";
+                System.exit(Errors.badUsage(
+                        new CommandLine.ParameterException(
+                                commandLineFor(arguments).setOut(out).setErr(err), problem),
+                        arguments));
             }
         }
         System.exit(execute(out, err, arguments));

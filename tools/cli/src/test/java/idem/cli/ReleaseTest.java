@@ -72,7 +72,8 @@ class ReleaseTest {
 
         assertThat(Files.readAllLines(folder.resolve("unset.manifest"))).contains("set region=Z\u00fcrich");
         assertThat(Files.readAllLines(folder.resolve("c.manifest"))).contains("set region=Z\u00fcrich");
-        assertThat(succeed("LC_ALL=C idem runs --key $'Z\\xfcrich'; test $? = 2")).contains("UTF-8");
+        assertThat(succeed("LC_ALL=C idem runs --key $'Z\\xfcrich'; test $? = 2"))
+                .contains("UTF-8");
     }
 
     @Test

@@ -6,6 +6,7 @@ import idem.engine.insight.CoreUsage;
 import idem.engine.insight.HostView;
 import idem.engine.insight.ObjectSummary;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * What a running run is doing.
@@ -42,11 +43,8 @@ public record RunInspection(RunStatus status, Map<NodeRecord, HostView> hosts, O
                         .sum());
     }
 
-    /** Takes the oldest, since a node that has just joined heard of the last commit late. */
-    public long checkpointAgeMs() {
-        return hosts.values().stream()
-                .mapToLong(HostView::checkpointAgeMs)
-                .max()
-                .orElse(0);
+    /** Takes the oldest, since a node that has just joined heard of the last commit late. Only those that answered can tell. */
+    public OptionalLong checkpointAgeMs() {
+        return hosts.values().stream().mapToLong(HostView::checkpointAgeMs).max();
     }
 }

@@ -103,7 +103,9 @@ public final class Metrics {
                 status.progress().requests());
         counter("run.results", "Results saved", tags, status.results());
         counter("run.recoveries", "Times that shards were started again after a loss", tags, status.recoveries());
-        gauge("run.checkpoint.age.seconds", "Time since a checkpoint committed", tags, run.checkpointAgeMs() / 1e3);
+        run.checkpointAgeMs()
+                .ifPresent(ageMs ->
+                        gauge("run.checkpoint.age.seconds", "Time since a checkpoint committed", tags, ageMs / 1e3));
         gauge("run.silent.shards", "Shards that did not answer", tags, run.shards() - run.shardsSeen());
         gauge("run.busy.cores", "Cores kept busy lately", tags, run.effort().total());
         for (ClassView view : run.objects().classes()) {

@@ -49,8 +49,9 @@ record Diagnosis(List<String> troubles, String pace) {
             troubles.add("objects are paused on " + full + " of " + run.hosts().size()
                     + " nodes until a checkpoint frees memory; larger heaps would pause them less");
         }
-        if (run.checkpointAgeMs() > OLD_CHECKPOINT_MS) {
-            troubles.add("no checkpoint has committed for " + Units.seconds(run.checkpointAgeMs())
+        long ageMs = run.checkpointAgeMs().orElse(0);
+        if (ageMs > OLD_CHECKPOINT_MS) {
+            troubles.add("no checkpoint has committed for " + Units.seconds(ageMs)
                     + ", so a failure now would repeat that much work");
         }
         return new Diagnosis(troubles, pace(run));

@@ -23,9 +23,7 @@ public record RunReport(RunInspection run) {
         lines.add("  " + Units.cores(effort.total()) + " of " + run.cores() + " cores are busy (objects "
                 + Units.cores(effort.objects()) + ", messages " + Units.cores(effort.messages()) + ", checkpoints "
                 + Units.cores(effort.checkpoints()) + ")");
-        lines.add("  "
-                + (run.status().committedEpoch() == 0 ? "no checkpoint yet, after " : "the last checkpoint's age is ")
-                + Units.seconds(run.checkpointAgeMs()));
+        lines.add("  " + checkpointLine());
         ObjectSummary objects = run.objects();
         lines.addAll(classTable(objects.classes()).lines(MOST_GROUPS));
         lines.addAll(objectLines("BUSIEST", objects.busiest()));
@@ -39,6 +37,15 @@ public record RunReport(RunInspection run) {
         return lines;
     }
 
+    private String checkpointLine() {
+        boolean none = run.status().committedEpoch() == 0;
+        if (run.checkpointAgeMs().isEmpty()) {
+            return none ? "no checkpoint yet" : "the last checkpoint's age is unknown";
+        }
+        return (none ? "no checkpoint yet, after " : "the last checkpoint's age is ")
+                + Units.seconds(run.checkpointAgeMs().getAsLong());
+    }
+
     Json json() {
         Diagnosis diagnosis = Diagnosis.of(run);
         ObjectSummary objects = run.objects();
@@ -48,7 +55,11 @@ public record RunReport(RunInspection run) {
                 .put("shards", run.shards())
                 .put("shards_seen", run.shardsSeen())
                 .put("checkpoint_epoch", run.status().committedEpoch())
-                .put("checkpoint_age_seconds", run.checkpointAgeMs() / 1e3)
+                .put(
+                        "checkpoint_age_seconds",
+                        run.checkpointAgeMs().isEmpty()
+                                ? null
+                                : run.checkpointAgeMs().getAsLong() / 1e3)
                 .put("cores", run.cores())
                 .put("busy_cores", json(run.effort()))
                 .put("classes", objects.classes().stream().map(RunReport::json).toList())

@@ -123,12 +123,15 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                         : "";
         return String.format(
                 Locale.ROOT,
-                "run %d, %s: %s (%sresults: %,d, recoveries: %d%s%s)%s",
+                "run %d, %s: %s (%sresults: %,d%s, recoveries: %d%s%s)%s",
                 run.id(),
                 Table.printable(run.origin().title()),
                 word(run.verdict()),
                 progress,
                 run.results(),
+                run.unconfirmed().isEmpty()
+                        ? ""
+                        : ", of which unconfirmed: " + run.unconfirmed().size(),
                 run.recoveries(),
                 run.requeues() == 0 ? "" : ", stopped for lack of memory: " + run.requeues(),
                 run.origin().earlierBuilds().isEmpty()
@@ -163,6 +166,9 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         if (run.phase() == Phase.RUNNING) {
             json.put("objects", run.progress().objects())
                     .put("requests", run.progress().requests());
+        }
+        if (!run.unconfirmed().isEmpty()) {
+            json.put("unconfirmed_results", run.unconfirmed().size());
         }
         return json.put("results", run.results())
                 .put("recoveries", run.recoveries())

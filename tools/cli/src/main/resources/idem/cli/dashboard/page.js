@@ -86,9 +86,10 @@ function showRun(run, {timeline, saving, results, ending, error, number_in_doubt
       running && figure('Running for', duration(nowMs - run.submitted_ms)),
       totals && figure('Objects', count(totals.objects)),
       totals && figure('Requests served', compact(totals.requests)),
-      figure('Results saved', count(run.results)),
+      figure('Results saved', count(run.results - (run.unconfirmed_results ?? 0))),
+      run.unconfirmed_results > 0 && figure('Unconfirmed', count(run.unconfirmed_results)),
       running && figure(run.checkpoint_epoch > 0 ? 'Checkpoint age' : 'No checkpoint for',
-          `${run.checkpoint_age_seconds.toFixed(1)} s`),
+          run.checkpoint_age_seconds === null ? 'unknown' : `${run.checkpoint_age_seconds.toFixed(1)} s`),
       figure('Recoveries', count(run.recoveries)));
 
   show('failures', (ending?.traces ?? []).map(trace => element('pre', {}, trace.lines.join('\n'))));
