@@ -538,6 +538,69 @@ class MiscompiledTest {
         }
     }
 
+    /** In each loop the JDK makes a scratch array of the same type as the marks, which it needs only for other arguments. */
+    public static final class HotJdkScratch extends Scenario {
+        private double sum;
+
+        @Override
+        public Object compute() {
+            int[] wrong = new int[5];
+            for (int i = 0; i < 20_000; i++) {
+                wrong[0] += sines(20, 0.2) > 0 ? 0 : 1;
+                wrong[1] += cosines(20, 0.2) > 0 ? 0 : 1;
+                wrong[2] += tangents(20, 0.2) > 0 ? 0 : 1;
+                wrong[3] += widths(20, 0.0) > 0 ? 0 : 1;
+                wrong[4] += widths(20, 0f) > 0 ? 0 : 1;
+            }
+            return Arrays.toString(wrong) + " " + (sum > 0);
+        }
+
+        private double sines(int count, double angle) {
+            double[] marks = new double[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                sum += Math.sin(angle);
+            }
+            return marks[0];
+        }
+
+        private double cosines(int count, double angle) {
+            double[] marks = new double[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                sum += Math.cos(angle);
+            }
+            return marks[0];
+        }
+
+        private double tangents(int count, double angle) {
+            double[] marks = new double[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                sum += Math.tan(angle);
+            }
+            return marks[0];
+        }
+
+        private int widths(int count, double amount) {
+            byte[] marks = new byte[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                sum += String.valueOf(amount).length();
+            }
+            return marks[0];
+        }
+
+        private int widths(int count, float amount) {
+            byte[] marks = new byte[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                sum += String.valueOf(amount).length();
+            }
+            return marks[0];
+        }
+    }
+
     /** Each of these reads bytes through an intrinsic, between two stores to them. */
     public static final class HotBytes extends Scenario {
         private final byte[] code = new byte[6];
@@ -632,6 +695,12 @@ class MiscompiledTest {
     @Test
     void norDoesAnEmptyArrayThatTheJdkMakes() throws Exception {
         assertAnswer(HotEmpties.class, "[0, 0, 0]", "-XX:+UseSerialGC");
+    }
+
+    /** The raised limit has each function inlined even if it has been compiled by itself first, which otherwise depends on timing. */
+    @Test
+    void norDoesAScratchArrayThatTheJdkLeavesUnused() throws Exception {
+        assertAnswer(HotJdkScratch.class, "[0, 0, 0, 0, 0] true", "-XX:+UseSerialGC", "-XX:InlineSmallCode=20000");
     }
 
     @Test

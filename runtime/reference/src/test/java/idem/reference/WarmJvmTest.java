@@ -2,8 +2,10 @@ package idem.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
+import java.lang.management.ManagementFactory;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,27 @@ class WarmJvmTest {
             }
             return sum;
         }
+    }
+
+    static final class PartialInlining {
+        public static void main(String[] flag) {
+            JvmSettings.require();
+            var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+            System.out.print(jvm.getVMOption(flag[0]).getValue());
+        }
+    }
+
+    /** The JVM turns this on for Intel's processors with AVX-512, and warns where it can't be had. */
+    @Test
+    void shortCopiesAreNotInlinedWithMasks() throws Exception {
+        String flag = "ArrayOperationPartialInlineSize";
+        assertThat(HotJvm.output(
+                        PartialInlining.class,
+                        flag,
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:" + flag + "=32",
+                        "-XX:-PrintWarnings"))
+                .isEqualTo("0");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /**
@@ -16,11 +17,14 @@ final class Intrinsics {
             .map(method -> "\"-" + method.replace('.', '/').replace("::", ".") + "\"")
             .collect(Collectors.joining(", "));
 
-    /** It needs {@code -XX:+UnlockDiagnosticVMOptions} in front of it. */
-    static final String OPTION = DISABLE + UNSOUND;
+    /** This flag is a diagnostic one too, which the JVM's management interface hides. */
+    static final String MASKED_COPIES = "ArrayOperationPartialInlineSize";
+
+    /** They need {@code -XX:+UnlockDiagnosticVMOptions} in front of them. */
+    static final List<String> OPTIONS = List.of(DISABLE + UNSOUND, "-XX:" + MASKED_COPIES + "=0");
 
     private static boolean off =
-            ManagementFactory.getRuntimeMXBean().getInputArguments().contains(OPTION);
+            ManagementFactory.getRuntimeMXBean().getInputArguments().containsAll(OPTIONS);
 
     private Intrinsics() {}
 
@@ -31,7 +35,10 @@ final class Intrinsics {
 
     /** Turns them off unless the JVM was started so, and says whether they are off. */
     static synchronized boolean turnOff() {
-        off = areOff() || (HotSpotFlags.addTo("DisableIntrinsic", UNSOUND) && addDirective());
+        off = areOff()
+                || (HotSpotFlags.set(MASKED_COPIES, 0)
+                        && HotSpotFlags.addTo("DisableIntrinsic", UNSOUND)
+                        && addDirective());
         return off;
     }
 

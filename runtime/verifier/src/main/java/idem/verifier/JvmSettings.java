@@ -82,7 +82,7 @@ public final class JvmSettings {
         for (String flag : optionsAfter("-XX:")) {
             if (flag.startsWith("-")) {
                 flags.put(flag.substring(1), "false");
-            } else if (flag.endsWith("=0")) {
+            } else if (flag.endsWith("=0") && !flag.startsWith(Intrinsics.MASKED_COPIES)) {
                 flags.put(flag.substring(0, flag.indexOf('=')), "0");
             }
         }
@@ -111,7 +111,7 @@ public final class JvmSettings {
         });
         hasStaleCode |= !Intrinsics.areOff();
         if (!Intrinsics.turnOff()) {
-            remedies.add("with -XX:+UnlockDiagnosticVMOptions " + Intrinsics.OPTION);
+            remedies.add("with -XX:+UnlockDiagnosticVMOptions " + String.join(" ", Intrinsics.OPTIONS));
         }
         for (String property : PROPERTIES) {
             if (System.getProperty(property) != null) {
