@@ -49,6 +49,7 @@ class CheckCommandTest {
                 .isZero();
         assertThat(out.toString())
                 .containsPattern("\n  Sampler.meanDamage \\(Sampler.java:\\d+\\): vectorized")
+                .containsPattern(": vectorized, to save an estimated \\d\\d% of its time")
                 .contains("): scalar, because it ");
 
         assertThat(idem("check", "catloss", "--input", input.toString(), "--loops", "--json"))

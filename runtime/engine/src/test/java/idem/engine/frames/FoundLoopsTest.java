@@ -13,8 +13,10 @@ import idem.verifier.vectorizer.LoopVerdict.Vectorized;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,35 @@ class FoundLoopsTest {
                 .extracting(LoopReport::verdict)
                 .isInstanceOfSatisfying(
                         Scalar.class, scalar -> assertThat(scalar.reason()).contains(reason));
+    }
+
+    /** Each took seconds or minutes to judge, and a program may have any number of them. */
+    @Timeout(value = 150, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            y[i + #] += 0.1 * (y[i + 7 * #] - y[i + 13 * #]); | 2000
+            y[0] += new Model().total + #;                    | 3000
+            if (y[i] == #) return;                            | 4000
+            y[i] = y[i] % 1.5 + #;                            | 300
+            """)
+    void judgingLongLoopsTakesBoundedWork(String statement, int statements) {
+        var methods = new StringBuilder();
+        var calls = new StringBuilder();
+        for (int first = 0; first < statements; first += 1000) {
+            methods.append("static void part" + first + "(double[] y, int i) {");
+            IntStream.range(first, Math.min(first + 1000, statements))
+                    .forEach(n -> methods.append(statement.replace("#", "" + n)));
+            methods.append("}");
+            calls.append("Parts.part" + first + "(values, i);");
+        }
+        String loops = "class Parts {" + methods + "}" + ("for (int i = 0; i < n; i++) {" + calls + "}").repeat(20)
+                + "for (int i = 0; i < n; i++) sum += Math.exp(a * i);";
+
+        assertThat(loopsOf("programs.Model", PROGRAM.formatted(loops)))
+                .hasSize(21)
+                .last()
+                .extracting(LoopReport::verdict)
+                .isInstanceOf(Vectorized.class);
     }
 
     private static List<LoopReport> loopsOf(String name, String source) {

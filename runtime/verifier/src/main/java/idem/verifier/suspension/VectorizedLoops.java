@@ -4,6 +4,7 @@ import idem.verifier.classes.Method;
 import idem.verifier.vectorizer.LoopVerdict;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.vectorizer.LoopVerdict.Vectorized;
+import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.trace.Methods;
 import java.util.ArrayList;
@@ -34,6 +35,12 @@ final class VectorizedLoops {
     private static final int MOST_LOOPS = 24;
     private static final int MOST_VARIABLES = 100;
 
+    /** What any loop may spend, which nearly all stay within. */
+    private static final long LEAST_STEPS = Budget.MOST_STEPS / 10;
+
+    /** A loop may spend one such share of what those before it have left, so that many long ones can't use up the check's time. */
+    private static final int SHARES = 4;
+
     /** A loop with no known range offers in every iteration, and is usually a search that ends after a few. */
     private static final int LEAST_COST_OF_UNCOUNTED = 25;
 
@@ -50,6 +57,7 @@ final class VectorizedLoops {
     private final Methods methods;
     private final Map<AbstractInsnNode, KernelCall> byPoll = new HashMap<>();
     private final List<LoopReport> report = new ArrayList<>();
+    private long stepsLeft = SHARES * Budget.MOST_STEPS;
 
     /** It must see the methods before any is made suspendable. */
     VectorizedLoops(
@@ -127,8 +135,12 @@ final class VectorizedLoops {
             }
             slot += type == null ? 1 : type.getSize();
         }
-        return live.size() > MOST_VARIABLES
-                ? new Scalar("it has too many variables")
-                : LoopVerdict.of(methods, method, head, live);
+        if (live.size() > MOST_VARIABLES) {
+            return new Scalar("it has too many variables");
+        }
+        var budget = new Budget(Math.max(LEAST_STEPS, stepsLeft / SHARES));
+        LoopVerdict verdict = LoopVerdict.of(methods, method, head, live, budget);
+        stepsLeft -= Math.max(0, budget.spent() - LEAST_STEPS);
+        return verdict;
     }
 }

@@ -6,10 +6,11 @@ import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.Lambdas;
+import idem.verifier.vectorizer.ir.Budget;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.trace.LoopTracer;
 import idem.verifier.vectorizer.trace.Methods;
-import idem.verifier.vectorizer.trace.NotVectorizable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -36,6 +37,9 @@ public record LanesCall(Method caller, MethodInsnNode call, Method loop) {
     private static final int COUNT = 0;
     private static final int KERNEL = 1;
     private static final int LANE = 2;
+
+    /** Running out refuses the program, so this is nearly all the time that the check has. */
+    private static final long MOST_STEPS = 30 * Budget.MOST_STEPS;
 
     /** Returns the calls whose kernels can run wholly in vectors, and refuses the others. */
     public static List<LanesCall> in(
@@ -77,7 +81,7 @@ public record LanesCall(Method caller, MethodInsnNode call, Method loop) {
         var live = new TreeMap<>(
                 Map.of(COUNT, Type.INT_TYPE, KERNEL, Type.getObjectType(loop.owner().name), LANE, Type.INT_TYPE));
         try {
-            if (!LoopPlan.isLaneWise(LoopTracer.trace(methods, loop, back.label, live))) {
+            if (!LoopPlan.isLaneWise(LoopTracer.trace(methods, loop, back.label, live, new Budget(MOST_STEPS)))) {
                 throw new NotVectorizable("one lane may see another, or an operation has no form in vectors");
             }
         } catch (NotVectorizable reason) {

@@ -1,10 +1,11 @@
 package idem.verifier.vectorizer;
 
 import idem.verifier.classes.Method;
+import idem.verifier.vectorizer.ir.Budget;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.trace.LoopTracer;
 import idem.verifier.vectorizer.trace.Methods;
-import idem.verifier.vectorizer.trace.NotVectorizable;
 import java.util.SortedMap;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.LabelNode;
@@ -18,9 +19,11 @@ public sealed interface LoopVerdict {
     record Scalar(String reason) implements LoopVerdict {}
 
     /** Judges a loop, which is given as to the {@link LoopTracer}. */
-    static LoopVerdict of(Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live) {
+    static LoopVerdict of(
+            Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live, Budget budget) {
         try {
-            LoopPlan plan = LoopPlan.of(LoopTracer.trace(methods, method, head, live), LoopPlan.MOST_LANES);
+            LoopPlan plan =
+                    LoopPlan.of(LoopTracer.trace(methods, method, head, live, budget), LoopPlan.MOST_LANES, budget);
             if (plan.isProfitable()) {
                 return new Vectorized(plan);
             }

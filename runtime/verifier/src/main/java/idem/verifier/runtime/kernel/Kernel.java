@@ -1,6 +1,7 @@
 package idem.verifier.runtime.kernel;
 
 import idem.verifier.vectorizer.driver.KernelWriter;
+import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.x86.Width;
@@ -168,7 +169,8 @@ public final class Kernel {
 
     private void compile() {
         Width.HERE.ifPresent(width -> {
-            LoopPlan plan = LoopPlan.of(LoopBody.decode(body), EAGER ? LoopPlan.MOST_LANES : width.lanes());
+            LoopPlan plan = LoopPlan.of(
+                    LoopBody.decode(body), EAGER ? LoopPlan.MOST_LANES : width.lanes(), new Budget(Long.MAX_VALUE));
             if (plan.isProfitable()) {
                 KernelWriter.Compiled compiled = KernelWriter.compile(plan, width, host.getClassLoader());
                 credit = MOST_LOSSES * plan.fewestIterations();

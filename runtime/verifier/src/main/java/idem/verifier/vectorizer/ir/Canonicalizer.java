@@ -40,15 +40,24 @@ import org.objectweb.asm.Type;
  * condition that fails is computed from true assumptions alone, and so is always seen.
  */
 public final class Canonicalizer {
-    private final Graph graph = new Graph();
+    private static final int STEPS_PER_SEARCHED_NODE = 16;
+
+    private final Graph graph;
     private final Map<Node, Node> copies = new HashMap<>();
     private final Map<Node, Boolean> assumptions = new HashMap<>();
     private final Set<Node> roots = new LinkedHashSet<>();
 
-    private Canonicalizer() {}
+    private Canonicalizer(Budget budget) {
+        graph = new Graph(budget);
+    }
 
-    public static LoopBody canonicalize(LoopBody traced) {
-        return new Canonicalizer().copyAll(traced);
+    public static LoopBody canonicalize(LoopBody traced, Budget budget) {
+        // Each of these starts a few searches of the whole body.
+        long searches = 1
+                + traced.where(node -> node.isCarried() || (node.is(Operation.RESULT) && node.depth() == 1))
+                        .size();
+        budget.spend(STEPS_PER_SEARCHED_NODE * searches * traced.nodes().size());
+        return new Canonicalizer(budget).copyAll(traced);
     }
 
     private LoopBody copyAll(LoopBody traced) {

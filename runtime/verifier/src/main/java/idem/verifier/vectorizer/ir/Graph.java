@@ -19,8 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes nodes. It folds what it can, and the same operation on the same operands is one node. No rule touches a double's value. */
 public final class Graph {
+    /** Of finding or making a node. */
+    private static final int STEPS = 32;
+
+    /** All who work on this graph spend from it. */
+    public final Budget budget;
+
     private final Map<List<Object>, Node> known = new HashMap<>();
     private int size;
+
+    public Graph(Budget budget) {
+        this.budget = budget;
+    }
 
     public Node iteration() {
         return node(ITERATION, Kind.VOID, 0, "", List.of());
@@ -54,6 +64,7 @@ public final class Graph {
 
     /** {@return just this node, with no folding} */
     public Node node(Operation operation, Kind kind, long value, String symbol, List<Node> operands) {
+        budget.spend(STEPS);
         return known.computeIfAbsent(
                 List.of(operation, kind, value, symbol, operands),
                 _ -> append(operation, kind, value, symbol, operands));
@@ -61,6 +72,7 @@ public final class Graph {
 
     /** {@return a node with the value of an operation that needs no symbol} */
     public Node apply(Operation operation, Node... operands) {
+        budget.spend(1);
         if (isCommutative(operation) && rank(operands[0]) < rank(operands[1])) {
             return apply(operation, operands[1], operands[0]);
         }

@@ -3,6 +3,7 @@ package idem.verifier.vectorizer.plan;
 import static idem.verifier.vectorizer.ir.Operation.ITERATION;
 import static idem.verifier.vectorizer.ir.Operation.SUM;
 
+import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.LoopBody;
@@ -29,13 +30,19 @@ import java.util.TreeSet;
  * <p>A stop in any stage cancels iterations that the earlier ones have run. So only the last stage stores into arrays.
  */
 final class Distribution {
+    private static final long STEPS_PER_UNIT = 64;
+
     private final Dependences dependences;
     private final Costs costs;
+    private final Budget budget;
     private final Set<Node> serial;
     private final Set<Node> last;
     private final Map<Node, Integer> levels = new HashMap<>();
 
-    Distribution(LoopBody body, Costs costs) {
+    Distribution(LoopBody body, Costs costs, Budget budget) {
+        this.budget = budget;
+        // Each access of an array, and each recurrence, may start a search of the whole body. Each takes several nodes.
+        budget.spend((long) body.nodes().size() * body.nodes().size() / 4);
         this.dependences = new Dependences(body);
         this.costs = costs;
         serial = dependences.serialUnits();
@@ -48,6 +55,7 @@ final class Distribution {
     List<Stage> stages() {
         while (true) {
             List<Stage> stages = distribute();
+            budget.spend((STEPS_PER_UNIT + stages.size()) * dependences.units().size());
             Optional<Stage> loss = stages.stream()
                     .filter(stage -> stage.isVector() && costs.saving(stage) <= 0)
                     .findFirst();

@@ -3,6 +3,7 @@ package idem.verifier.vectorizer.plan;
 import static idem.verifier.vectorizer.ir.Operation.LIMIT;
 import static idem.verifier.vectorizer.ir.Operation.STOP;
 
+import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Operation;
@@ -26,11 +27,11 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** How many times longer than the estimates assume a loop may well be, if its count is not in the code. */
     private static final int UNKNOWN_COUNT_FACTOR = 1024;
 
-    public static LoopPlan of(LoopBody body, int lanes) {
+    public static LoopPlan of(LoopBody body, int lanes, Budget budget) {
         var costs = new Costs(lanes);
         LoopBody repeated =
                 LoopBody.of(body.where(node -> node.isCarried() || (node.kind() == Kind.VOID && !node.is(LIMIT))));
-        List<Stage> stages = new Distribution(repeated, costs).stages();
+        List<Stage> stages = new Distribution(repeated, costs, budget).stages();
         double saving = stages.stream()
                 .filter(Stage::isVector)
                 .mapToDouble(costs::saving)

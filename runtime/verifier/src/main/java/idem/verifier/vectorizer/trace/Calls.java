@@ -22,6 +22,7 @@ import idem.verifier.vectorizer.ir.FieldName;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
 import idem.verifier.vectorizer.trace.Symbol.Unknown;

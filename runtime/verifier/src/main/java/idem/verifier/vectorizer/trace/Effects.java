@@ -10,6 +10,7 @@ import static idem.verifier.vectorizer.ir.Operation.STORE;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,7 @@ final class Effects {
 
     /** {@return what a load gives, in view of the stores so far in this iteration} */
     Node forwardStores(Node load) {
+        graph.budget.spend(roots.size());
         Node value = load;
         for (Node store : roots) {
             if (store.is(STORE) && store.operand(0).equals(load.operand(0))) {

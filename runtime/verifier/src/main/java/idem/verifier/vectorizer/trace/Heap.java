@@ -9,6 +9,7 @@ import idem.verifier.vectorizer.ir.FieldName;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
 import idem.verifier.vectorizer.trace.Symbol.Temporary;
 import idem.verifier.vectorizer.trace.Symbol.Unknown;
@@ -164,6 +165,7 @@ final class Heap {
     }
 
     private void requireNoAlias(Node holder, String part, State state, Effects effects) {
+        graph.budget.spend(written.size());
         for (Written other : written) {
             if (other.part().equals(part) && !other.holder().equals(holder)) {
                 effects.stopIf(graph.apply(SAME, holder, other.holder()), state);

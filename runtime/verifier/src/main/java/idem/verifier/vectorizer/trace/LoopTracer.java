@@ -2,9 +2,11 @@ package idem.verifier.vectorizer.trace;
 
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
+import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Canonicalizer;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.LoopBody;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
 import java.util.List;
@@ -25,8 +27,9 @@ public final class LoopTracer {
      * @param live the types of the local variables that may be read from there on, by slot
      * @throws NotVectorizable with the place in the source at which tracing had to end
      */
-    public static LoopBody trace(Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live) {
-        var walker = new Walker(methods);
+    public static LoopBody trace(
+            Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live, Budget budget) {
+        var walker = new Walker(methods, budget);
         var entry = new State(walker.graph, Walker.emptyFrame(method));
         live.forEach((slot, type) -> entry.frame.setLocal(
                 slot,
@@ -36,7 +39,7 @@ public final class LoopTracer {
         LoopBody body;
         try {
             ControlFlow flow = methods.flowOf(method);
-            body = Canonicalizer.canonicalize(trace(walker, flow, flow.indexOf(head), entry));
+            body = Canonicalizer.canonicalize(trace(walker, flow, flow.indexOf(head), entry), budget);
         } catch (NotVectorizable reason) {
             Site site = walker.lastSite();
             throw site == null ? reason : new NotVectorizable(reason.getMessage() + " (" + site.location() + ")");

@@ -3,6 +3,7 @@ package idem.verifier.vectorizer.trace;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.vectorizer.ir.FieldName;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

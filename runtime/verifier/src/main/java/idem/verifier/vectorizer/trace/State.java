@@ -50,6 +50,7 @@ final class State {
     }
 
     State copy() {
+        spendOnEachPlace();
         var copy = new State(graph, new Frame<>(frame));
         copy.heap.putAll(heap);
         copy.path = path;
@@ -68,6 +69,7 @@ final class State {
     }
 
     List<Place> places() {
+        spendOnEachPlace();
         List<Place> places = new ArrayList<>(heap.keySet());
         for (int slot = 0; slot < frame.getLocals(); slot++) {
             places.add(new Local(slot));
@@ -96,6 +98,7 @@ final class State {
     }
 
     List<Element> elements() {
+        graph.budget.spend(heap.size());
         return heap.keySet().stream()
                 .filter(Element.class::isInstance)
                 .map(Element.class::cast)
@@ -153,6 +156,7 @@ final class State {
 
     private void narrow(Node condition) {
         if (!condition.isConstant(-1)) {
+            graph.budget.spend(path.size());
             path = new ArrayList<>(path);
             path.add(condition);
         }
@@ -164,7 +168,12 @@ final class State {
                 && path.get(shared).equals(other.path.get(shared))) {
             shared++;
         }
+        graph.budget.spend(1 + shared);
         return shared;
+    }
+
+    private void spendOnEachPlace() {
+        graph.budget.spend(4L * heap.size() + frame.getLocals());
     }
 
     private Symbol untouched(Field field) {

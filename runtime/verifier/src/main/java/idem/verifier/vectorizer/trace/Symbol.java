@@ -1,6 +1,7 @@
 package idem.verifier.vectorizer.trace;
 
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.analysis.Value;
 

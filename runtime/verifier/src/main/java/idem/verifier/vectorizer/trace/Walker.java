@@ -6,8 +6,10 @@ import static idem.verifier.vectorizer.ir.Operation.OR;
 
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
+import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.trace.ControlFlow.Edge;
 import idem.verifier.vectorizer.trace.Symbol.Comparison;
 import idem.verifier.vectorizer.trace.Symbol.Unknown;
@@ -54,16 +56,19 @@ final class Walker {
         VECTORIZED_LOOP
     }
 
-    final Graph graph = new Graph();
-    final Arithmetic arithmetic = new Arithmetic(graph);
-    final Heap heap = new Heap(graph);
+    final Graph graph;
+    final Arithmetic arithmetic;
+    final Heap heap;
     final Methods methods;
 
     private final Deque<Method> callers = new ArrayDeque<>();
     private int instructions;
     private @Nullable Site lastSite;
 
-    Walker(Methods methods) {
+    Walker(Methods methods, Budget budget) {
+        graph = new Graph(budget);
+        arithmetic = new Arithmetic(graph);
+        heap = new Heap(graph);
         this.methods = methods;
     }
 
@@ -74,7 +79,7 @@ final class Walker {
     }
 
     boolean isExhausted() {
-        return instructions > MOST_INSTRUCTIONS;
+        return instructions > MOST_INSTRUCTIONS || graph.budget.isExhausted();
     }
 
     static Frame<Symbol> emptyFrame(Method method) {
@@ -174,6 +179,7 @@ final class Walker {
             } else if (isProgram) {
                 lastSite = new Site(flow.method, instruction);
             }
+            graph.budget.spend(1);
             if (ControlFlow.isTransfer(instruction)) {
                 return transfer(flow, instruction, state);
             }

@@ -1,4 +1,4 @@
-package idem.verifier.vectorizer.trace;
+package idem.verifier.vectorizer.ir;
 
 /** Its message tells a user why a loop stays scalar, in a clause such as "it makes an array". */
 public final class NotVectorizable extends RuntimeException {
