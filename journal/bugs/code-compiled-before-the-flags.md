@@ -11,6 +11,9 @@
 HotSpot has no public way to discard code. Redefining a class does it only once, and not at all if an agent was there from the start, as a debugger's or a coverage tool's is; that is from our knowledge of HotSpot, and was not tried.
 So Idem defines the class through which HotSpot's own tests do it, with just that method.
 
-**Test.** `WarmJvmTest.whatWasCompiledWithTheUsualFlagsIsDiscarded`.
+The first version locked only within one class loader. `OldBugsTest` loads several copies of Idem at once, of which all but one then failed to define that class, and refused the JVM. The lock is now one of the JDK's objects.
 
-**Cost.** Such a JVM compiles its hot code again, once. The launcher's JVMs and the nodes start with the flags, and discard nothing. The wait ends after a minute, since a compiler whose cache is full never ends its tasks.
+**Test.** `WarmJvmTest.whatWasCompiledWithTheUsualFlagsIsDiscarded` and `severalCopiesOfIdemMayDiscardCodeAtOnce`.
+
+**Cost.** Such a JVM compiles its hot code again, once. The launcher's JVMs and the nodes start with the flags, and discard nothing. The caller waits for three seconds at most. If a compilation from before the change is then still
+unfinished, its code may run until all such have ended, when another thread discards again. That thread gives up waiting after a minute, since a compiler whose cache is full never ends its tasks.

@@ -5,8 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
+import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +72,33 @@ class WarmJvmTest {
             var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
             System.out.print(jvm.getVMOption(flag[0]).getValue());
         }
+    }
+
+    static final class ManyLoaders {
+        public static void main(String[] count) throws Exception {
+            List<URL> classPath = new ArrayList<>();
+            for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+                classPath.add(Path.of(entry).toUri().toURL());
+            }
+            var together = new CyclicBarrier(Integer.parseInt(count[0]));
+            Callable<Object> discard = () -> {
+                var loader = new URLClassLoader(classPath.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+                Method method = loader.loadClass("idem.verifier.CompiledCode").getDeclaredMethod("discard");
+                method.setAccessible(true);
+                together.await();
+                return method.invoke(null);
+            };
+            try (var threads = Executors.newCachedThreadPool()) {
+                for (Future<Object> done : threads.invokeAll(Collections.nCopies(together.getParties(), discard))) {
+                    System.out.print(done.get());
+                }
+            }
+        }
+    }
+
+    @Test
+    void severalCopiesOfIdemMayDiscardCodeAtOnce() throws Exception {
+        assertThat(HotJvm.output(ManyLoaders.class, "16")).isEqualTo("true".repeat(16));
     }
 
     /** The JVM turns this on for Intel's processors with AVX-512, and warns where it can't be had. */

@@ -1,9 +1,11 @@
 package idem.verifier;
 
 import idem.verifier.heap.RawFields;
+import java.lang.reflect.Method;
 import java.security.ProtectionDomain;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,15 +29,27 @@ final class CompiledCode {
     private static final int MOST_POLLS = 6_000;
 
     private static final long POLL_NS = 10_000_000;
+    private static final long MOST_DELAY_NS = 3_000_000_000L;
 
     private CompiledCode() {}
 
-    /** Discards it, with what is being compiled now, and says whether this JVM let that be done. */
-    static synchronized boolean discard() {
+    /**
+     * Discards it, and says whether this JVM let that be done. What is being compiled now is discarded once it is ready, which on a
+     * very busy machine may be after this has returned.
+     */
+    static boolean discard() {
         try {
-            awaitPendingTasks();
-            Class<?> whiteBox = whiteBox();
-            whiteBox.getMethod(DISCARD).invoke(RawFields.allocate(whiteBox));
+            Object whiteBox = RawFields.allocate(whiteBox());
+            Method discard = whiteBox.getClass().getMethod(DISCARD);
+            var onceReady = new FutureTask<>(() -> {
+                awaitPendingTasks();
+                return discard.invoke(whiteBox);
+            });
+            Thread.ofPlatform().name("discard-compiled-code").daemon().start(onceReady);
+            for (long start = System.nanoTime(); !onceReady.isDone() && System.nanoTime() - start < MOST_DELAY_NS; ) {
+                LockSupport.parkNanos(POLL_NS);
+            }
+            discard.invoke(whiteBox);
             return true;
         } catch (VirtualMachineError e) {
             throw e;
@@ -61,10 +75,12 @@ final class CompiledCode {
     }
 
     private static Class<?> whiteBox() throws Throwable {
-        try {
-            return Class.forName(WHITE_BOX, true, null);
-        } catch (ClassNotFoundException _) {
-            return defineWhiteBox();
+        synchronized (CompilerControl.LOCK) {
+            try {
+                return Class.forName(WHITE_BOX, true, null);
+            } catch (ClassNotFoundException _) {
+                return defineWhiteBox();
+            }
         }
     }
 

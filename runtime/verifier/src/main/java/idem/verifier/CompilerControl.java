@@ -1,6 +1,7 @@
 package idem.verifier;
 
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,9 @@ import javax.management.ObjectName;
 
 /** The running JVM's diagnostic commands for its compilers. */
 final class CompilerControl {
+    /** Guards every change to the compilers' settings. It is one of the JDK's objects, since several loaders may have loaded Idem. */
+    static final Object LOCK = CompilationMXBean.class;
+
     private CompilerControl() {}
 
     /** {@return the JVM's description of its directives, the latest first, or nothing if it gives none} */

@@ -62,7 +62,10 @@ public final class JvmSettings {
 
     /** Throws {@link UnsuitableJvmException} unless this JVM may run programs. */
     public static void require() {
-        List<String> remedies = remedies();
+        List<String> remedies;
+        synchronized (CompilerControl.LOCK) {
+            remedies = remedies();
+        }
         if (!remedies.isEmpty()) {
             throw new UnsuitableJvmException("this JVM's settings could change a program's results; start it "
                     + String.join(", and ", remedies));
@@ -95,7 +98,7 @@ public final class JvmSettings {
         return Map.copyOf(flags);
     }
 
-    private static synchronized List<String> remedies() {
+    private static List<String> remedies() {
         List<String> remedies = new ArrayList<>();
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         UNSOUND.forEach((flag, off) -> {

@@ -33,7 +33,7 @@ public final class OptimizingCompiler {
     public static void turnOff() {
         // The latest directive wins, so any other must come first.
         JvmSettings.require();
-        synchronized (OptimizingCompiler.class) {
+        synchronized (CompilerControl.LOCK) {
             if (isOn()) {
                 if (!CompilerControl.directC2("Exclude: true") || !CompiledCode.discard()) {
                     throw new UnsuitableJvmException(
