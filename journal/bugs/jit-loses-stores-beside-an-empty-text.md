@@ -9,7 +9,7 @@
 **Fix.** Every array that a program gets from the JDK is handed to `Allocations.use`. And the JDK's methods that give such arrays to its own code are never inlined, so that returning the array is a use of it:
 `toArray` in `java.util`, and `toCharArray` and `getBytes` of `String`. Leaving escape analysis on, with a limit of 0 on its arrays, was tried too. It lost the stores beside an unused `new ArrayList<>(5)` instead.
 
-Another method of the JDK or of the engine could still make a blank array of a constant length, and drop it, in a loop that stores to one of that type. We know of none.
+Another method of the JDK or of the engine could still make a blank array of a constant length, and drop it, in a loop that stores to one of that type. [Five were found later](jdk-blank-array-may-lose-stores.md).
 
 **Test.** `MiscompiledTest.norDoesAnEmptyArrayThatTheJdkMakes`, of which all three loops were wrong.
 

@@ -6,6 +6,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.suspension.LoopReport;
 import idem.verifier.suspension.Suspendable;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
+import idem.verifier.vectorizer.LoopVerdict.Vectorized;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -58,8 +59,12 @@ final class CheckCommand implements Runnable {
     }
 
     private static String toLine(LoopReport loop) {
-        return "\n  " + loop.method() + " (" + loop.location() + "): "
-                + (loop.verdict() instanceof Scalar scalar ? "scalar, because " + scalar.reason() : "vectorized");
+        String verdict = switch (loop.verdict()) {
+            case Scalar scalar -> "scalar, because " + scalar.reason();
+            case Vectorized vectorized ->
+                "vectorized, to save an estimated " + vectorized.savedPercent() + "% of its time";
+        };
+        return "\n  " + loop.method() + " (" + loop.location() + "): " + verdict;
     }
 
     private static Json toJson(LoopReport loop) {

@@ -13,7 +13,12 @@ import org.objectweb.asm.tree.LabelNode;
 /** Whether a loop can run in vectors. */
 public sealed interface LoopVerdict {
     /** The plan is for the widest vectors. Each node makes its own. */
-    record Vectorized(LoopPlan plan) implements LoopVerdict {}
+    record Vectorized(LoopPlan plan) implements LoopVerdict {
+        /** {@return the estimated share of the loop's time that vectors save} It is small if most of the loop stays scalar. */
+        public int savedPercent() {
+            return (int) Math.min(99, 100 * plan.saving() / plan.cost());
+        }
+    }
 
     /** The reason is a clause about the loop, such as "it makes an array". */
     record Scalar(String reason) implements LoopVerdict {}
