@@ -15,7 +15,7 @@ public final class Budget {
         this.limit = limit;
     }
 
-    /** @throws NotVectorizable if that is more than is left */
+    /** Throws {@link NotVectorizable} if that is more than is left. */
     public void spend(long steps) {
         spent += steps;
         if (isExhausted()) {
