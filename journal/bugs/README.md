@@ -91,6 +91,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
 - [jdk-supertype-called-missing](jdk-supertype-called-missing.md): A class of the JDK was said to be missing from the jar.
 - [jit-clones-without-the-fields](jit-clones-without-the-fields.md): A clone had garbage in its fields.
@@ -144,6 +145,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
 - [longest-log-on-a-leaving-seat](longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
 - [longest-log-on-an-incoming-seat](longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
+- [loop-compiler-makes-the-check-time-out](loop-compiler-makes-the-check-time-out.md): Judging one long loop used up the check's time.
+- [loop-that-hardly-gains-is-called-vectorized](loop-that-hardly-gains-is-called-vectorized.md): A loop that hardly gained was simply called vectorized.
 - [loopback-id-told-to-any-listener](loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-initial-state-hangs-silently](lost-initial-state-hangs-silently.md): A run whose initial state was lost hung, and said nothing.
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
