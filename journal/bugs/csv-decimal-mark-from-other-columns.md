@@ -8,11 +8,11 @@
 
 | guess | what went wrong | now |
 | --- | --- | --- |
-| Any column shows the decimal mark. | A code, a day, a list or an address chose it. | The column itself must show it too, and hold nothing but numbers. |
+| Any column shows the decimal mark. | A code, a day, a list or an address chose it. | A column of nothing but numbers must show it too: the column itself, unless commas separate the fields. |
 | One setting shows another's mark. | `version;4.10` did the same, and `--set x=1.125` became 1125 beside `1,5`. | The rows of a table of keys and values show nothing. |
 | Thousands may come before an exponent. | `1.234E+05` could be 1234E+05. | They may not. |
 | The comma is tried on 100 rows before the semicolon, and `sep=` is ignored. | A note such as `a,value,b` became the header, and the rows above it were lost. | The first line wins, and `sep=` is obeyed. |
-| One name proves the header and the separator. | The title `Value,,` was the header. Under `Value, EUR;Zone`, `1,5` was 1. | A title of one cell is passed over. The other cases are refused. |
+| One name proves the header and the separator. | The title `Value,,` was the header. Under `Value, EUR;Zone`, `1,5` was 1. | Both are refused. |
 | `--set` finds the separator with a pattern of its own. | A title turned semicolons into commas, and so `250.000` into 250. | It asks `Csv`. |
 | `--set` matches a key exactly. | ` seed` or `Seed` added a second row. With ` seed`, each merge added one more, so an archived run could not be verified. | Spaces around a key don't count, and another spelling is refused. |
 
@@ -23,7 +23,7 @@ It also refused a file of one column such as `1.125`, `2.375`. That is what `Tab
 
 **Test.** `CsvReadingsTest` reads each case whole and in splits. `SettingsOverlayTest` has the cases of `--set`.
 
-**Cost.** Some files that were read rightly by luck are now refused: those without commas as separators in which a column has only numbers such as `12.345`.
+**Cost.** Some files that were read rightly by luck are now refused: those without commas as separators in which a column has only numbers such as `12.345`, and any whose only evidence was in a column with text.
 A run of 0.2.0 that read such a file, or whose `--set` added a second row for a key, is verified only by 0.2.0. `Csv.separator` is new. No format changes. A split whose fields commas don't separate reads the file's first 1,000 rows once for each column of decimals. That takes about 2 ms, going by `CsvSplitsTest`, whose 20,000 splits of one row took it from 4 to 39 s on a busy machine.
 
 **What remains.** A column that holds only things shaped like numbers is taken for numbers. If it mixes a code such as `4.10` with `250.000`, and the table's columns are not `key` and `value`,

@@ -11,3 +11,10 @@
 **Test.** The cases with `key;value` in `CsvReadingsTest`.
 
 **Cost.** `limit;250.000` is now refused with or without `--set`, and must be written `250000`.
+
+The tester's script could not tell, since it needs the run without `--set` to succeed. A copy that requires both runs to be refused alike passes:
+
+```diff
+-idem submit model.jar --input in --out plain >log 2>&1 || { cat log; exit 2; }
++idem submit model.jar --input in --out plain >log 2>&1 || grep -q 'settings.csv:3: value is "250.000"' log || { cat log; exit 2; }
+```

@@ -237,18 +237,26 @@ public final class Csv extends Table {
         return invalid("expected " + width + " fields, found " + rows.fields() + " in " + quoted(line) + advice);
     }
 
-    /**
-     * {@return the mark that a column shows, unless another contradicts it} In a table of keys and values, each row holds
-     * another kind of thing, so none shows how another is written.
-     */
+    /** {@return the file's mark, if there is sound evidence that it is this column's} */
     private byte decimalMark(int field) {
         if (columnMarks[field] == NOT_SAMPLED) {
             boolean shown = markOfFile() != NumberStyle.UNKNOWN
-                    && !(has("key") && has("value"))
-                    && NumberStyle.markOf(header.rowsBelow(file), field) == decimalMark;
+                    && witnesses(field)
+                            .anyMatch(column -> NumberStyle.markOf(header.rowsBelow(file), column) == decimalMark);
             columnMarks[field] = shown ? decimalMark : NumberStyle.UNKNOWN;
         }
         return columnMarks[field];
+    }
+
+    /**
+     * {@return the columns that may show a column's mark} Where commas separate the fields it can only be the point, and
+     * any column of numbers confirms that. In another table of keys and values, each row holds another kind of thing.
+     */
+    private IntStream witnesses(int field) {
+        if (commaSeparated) {
+            return IntStream.range(0, width);
+        }
+        return has("key") && has("value") ? IntStream.empty() : IntStream.of(field);
     }
 
     private byte markOfFile() {

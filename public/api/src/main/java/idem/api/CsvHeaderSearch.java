@@ -71,7 +71,7 @@ final class CsvHeaderSearch {
         try {
             for (int above = 0; above <= mostAbove && rows.linesPassed() < lastLine && rows.next(); above++) {
                 CsvHeader row = CsvHeader.of(rows, separator);
-                if (rows.fields() > 1 && row.columns().stream().noneMatch(column -> column.contains("\""))) {
+                if (row.names() > 1 && row.columns().stream().noneMatch(column -> column.contains("\""))) {
                     divisions.add(new Division(row.line(), separator, rows.fields(), row.rowsBelow(file)));
                 }
                 if (lacking(row).isEmpty()) {
@@ -94,24 +94,39 @@ final class CsvHeaderSearch {
                 .orElse(candidates.getFirst());
     }
 
-    /** A title may have a required column's name in it. Then the header below has that too, among more names. */
+    /**
+     * A title may have a required column's name in it. The next row displaces it only if the file can't be read otherwise.
+     * A row that begins with a blank is no title, but a header whose index has no name.
+     */
     private CsvHeader belowTitle() {
         CsvHeader first = candidates.getFirst();
         for (CsvHeader later : candidates) {
-            if (later.names() <= first.names()) {
-                continue;
-            }
-            if (first.names() == 1 && !first.columns().getFirst().isBlank()) {
-                return later;
-            } else if (later.separator() == first.separator()) {
-                throw new InvalidInputException(
-                        file.name(),
-                        first.line(),
-                        "either this line or line " + later.line()
-                                + " could be the header; remove any title, and give each column a name");
+            if (later.names() > first.names()
+                    && (first.names() == 1 || later.separator() == first.separator())
+                    && !first.columns().getFirst().isBlank()
+                    && couldBeHeaderBelow(first, later)) {
+                if (fit(first.rowsBelow(file), first.columns().size())) {
+                    throw new InvalidInputException(
+                            file.name(),
+                            first.line(),
+                            "either this line or line " + later.line()
+                                    + " could be the header; remove any title, and give each column a name");
+                }
+                return first.names() == 1 ? later : first;
             }
         }
         return first;
+    }
+
+    /** {@return whether a row is the next after a title, has no number, and has rows below that fit it} */
+    private boolean couldBeHeaderBelow(CsvHeader title, CsvHeader row) {
+        CsvScanner between = row.scanner(file, title.end(), row.end(), title.lastLine());
+        return row.columns().stream()
+                        .allMatch(cell ->
+                                NumberStyle.plain(cell, NumberStyle.POINT).isEmpty())
+                && fit(row.rowsBelow(file), row.columns().size())
+                && between.next()
+                && between.line() == row.line();
     }
 
     /** One name does not prove a separator, as "Loss, EUR;Zone" shows. So the rows below must fit no other. */

@@ -17,13 +17,15 @@ class CsvReadingsTest {
             day;value/n31.12;250.000                              ! t.csv:2: value is "250.000"
             perils;value/n1,2;1.250                               ! t.csv:2: value is "1.250"
             host|value/n192.168.100.200|1.250                     ! t.csv:2: value is "1.250"
-            version,value/n4.10,"1,250"                           ! t.csv:2: value is "1,250"
+            zone,value/n4.10,"1,250"/nsouth,7                     ! t.csv:2: value is "1,250"
             key;value/nversion;4.10/nlimit;250.000                ! t.csv:3: value is "250.000"
             Key;Value/nrate;1,5/nfactor;1.125                     ! t.csv:3: value is "1.125"
             name;value/nlimit;250.000/nversion;4.10/nzone;north   ! t.csv:2: value is "250.000"
             sep=;/nvalue/n250.000                                 ! t.csv:3: value is "250.000"
             Value, EUR;Zone/n1,5;north/n2,5;south                 ! t.csv:1: either "," or ";" could separate the fields
             Sum of,Value,/nvalue,id,name/n1,2,a                   ! t.csv:1: either this line or line 2 could be the header
+            Value,,/n,,/nid,value,name/n1,2,a                     ! t.csv:1: either this line or line 3 could be the header
+            Value/nid;value/n1;2                                  ! t.csv:1: either this line or line 2 could be the header
             sep=:/nvalue/n1                                       ! t.csv:1: sep= must name a comma
             """)
     void refusesWhatCouldBeMisread(String text, String message) {
@@ -45,9 +47,11 @@ class CsvReadingsTest {
             "sep=,"/nvalue,a;b/n1,2;3                    ! [1.0]
             value,a;b/n1,2                               ! [1.0]
             value,"a;b"/n1,"2;3"                         ! [1.0]
-            Value/nid;value/n1;2                         ! [2.0]
-            Value,,/n,,/nid,value,name/n1,2,a            ! [2.0]
             value;note/n1;a,value,b/n2;c,3,d             ! [1.0, 2.0]
+            Value/n/nid,value/n1,2                       ! [2.0]
+            ,kind,value/n0,value,100/n1,value,250        ! [100.0, 250.0]
+            kind,value,/nvalue,1,x/ncost,2,y             ! [1.0, 2.0]
+            value,share/n"250,000",0.25/n"120,000",1     ! [250000.0, 120000.0]
             value,kind/n1,value/n2,cost                  ! [1.0, 2.0]
             """)
     void readsWhatHasOneReading(String text, String values) {
@@ -57,10 +61,27 @@ class CsvReadingsTest {
 
     @Test
     void aWholeNumberTakesNoMarkFromAnotherColumn() {
-        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,1.000"}) {
+        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,1.000/nsouth,2"}) {
             assertThatThrownBy(() -> Table.open(file(text)).longIntegers("n"))
                     .hasMessageContaining("decimals or thousands");
         }
+    }
+
+    @Test
+    void aRowOfDataNeverDisplacesTheHeader() {
+        assertThat(Table.open(file("flood/nriver/nFlood; other/nsea; tide"), "flood")
+                        .texts("flood"))
+                .containsExactly("river", "Flood; other", "sea; tide");
+        assertThat(Table.open(file("flood/nFlood; other/nriver"), "flood").texts("flood"))
+                .containsExactly("Flood; other", "river");
+        assertThatThrownBy(() -> Table.open(file("flood/nriver/nFlood,other/nsea,tide"), "flood")
+                        .texts("flood"))
+                .hasMessageStartingWith("t.csv:3: expected 1 fields");
+    }
+
+    @Test
+    void aTabAfterTheOnlyColumnIsNoRivalSeparator() {
+        assertThat(whole("value\t/n1\t")).containsExactly(1);
     }
 
     @Test
