@@ -278,7 +278,7 @@ class LostGroupTest {
     }
 
     /** The leader may at any moment admit as many runs as are running, and one more must still be left waiting then. */
-    private static boolean isQueueLong(List<RunStatus> runs) {
+    static boolean isQueueLong(List<RunStatus> runs) {
         long queued = runs.stream().filter(RunStatus::isQueued).count();
         return queued >= 4 + 2 * (runs.size() - queued);
     }

@@ -12,6 +12,7 @@ import idem.engine.run.Phase;
 import idem.engine.wire.MalformedException;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a replica's files say, read without a server and without changing them. It reads as far as it can, and keeps what
- * came before any damage.
+ * What a replica's files say, read without a server and without changing them. It keeps what came before any
+ * damage, and the {@link LaterSubmissions}.
  *
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
@@ -40,6 +41,7 @@ public record OfflineVoterReader(
         List<RunListing> runs, RunStarts starts, List<Address> nodes, long lastRun, List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
+    private static final Pattern CUT = Pattern.compile(TornTail.CUT + "(\\d{1,18})");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
     private static final Logger LOG = LoggerFactory.getLogger(OfflineVoterReader.class);
 
@@ -69,13 +71,15 @@ public record OfflineVoterReader(
         }
         Ledger snapshot = replay.ledger;
         numbered(files, SEGMENT).forEach(segment -> replay.follow(segment.file()));
+        numbered(files, CUT).forEach(cut -> replay.salvage(cut.file()));
         return new OfflineVoterReader(
                 RunListing.byRun(Stream.of(
                                 snapshot.runs().stream().map(RunRecord::listing),
                                 replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
-                                replay.recovered.stream())
+                                replay.recovered.stream(),
+                                replay.later.runs())
                         .flatMap(parts -> parts)),
-                RunStarts.in(replay.ledger),
+                RunStarts.in(replay.ledger).plus(replay.later.starts()),
                 Stream.of(
                                 replay.ledger.roster().disks().stream()
                                         .filter(NodeRecord::isAskedInRecovery)
@@ -131,7 +135,12 @@ public record OfflineVoterReader(
 
         private Ledger ledger = Ledger.EMPTY;
 
+        private final LaterSubmissions later = new LaterSubmissions();
+
         private long nextIndex;
+
+        /** The last entry that was read, on either side of any damage. */
+        private LogEntryProto last = LogEntryProto.getDefaultInstance();
 
         /** The numbers of the runs that recoveries have restored. None ends before those have been committed. */
         private List<RunListing> recovered = List.of();
@@ -161,16 +170,37 @@ public record OfflineVoterReader(
             } catch (IOException | RuntimeException e) {
                 LOG.warn("{} can't be read to its end: {}", segment, e.toString());
                 unreadable.add(segment.toString());
+                salvage(segment);
             }
         }
 
-        /** Entries after a gap are passed over, since they name runs by numbers that the gap may have given out. */
+        void salvage(Path file) {
+            try {
+                new SegmentBytes(Files.readAllBytes(file)).wholeEntries().forEach(this::applyAfterGap);
+            } catch (IOException | MalformedException e) {
+                LOG.warn("nothing more can be had from {}: {}", file, e.toString());
+            }
+        }
+
+        /** What was cut from a log no longer counts once that log has gone on in a later term. */
+        private void applyAfterGap(LogEntryProto logged) {
+            if (logged.getIndex() >= Math.max(nextIndex, last.getIndex() + 1) && logged.getTerm() >= last.getTerm()) {
+                last = logged;
+                if (logged.hasStateMachineLogEntry()) {
+                    LedgerMachine.entryOf(logged).ifPresent(entry -> later.apply(entry, ledger));
+                }
+            }
+        }
+
         private void apply(LogEntryProto logged) {
             if (logged.getIndex() == nextIndex) {
                 if (logged.hasStateMachineLogEntry()) {
                     LedgerMachine.entryOf(logged).ifPresent(this::apply);
                 }
                 nextIndex++;
+                last = logged;
+            } else {
+                applyAfterGap(logged);
             }
         }
 

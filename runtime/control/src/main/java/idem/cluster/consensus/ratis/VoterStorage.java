@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * voters, voters.mirror    the configuration, which the log may no longer hold
  * spoilt                   is there if the replica elected itself against its fence
  * GROUP/current/log_*      Ratis's log, with a checksum on each entry
+ * GROUP/current/cut_*      whole entries that {@link TornTail} cut from it
  * GROUP/sm/snapshot.*      the ledger, sealed
  * </pre>
  *
