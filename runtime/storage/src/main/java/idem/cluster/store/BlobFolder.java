@@ -95,7 +95,7 @@ public final class BlobFolder implements Volume {
     private long synced;
 
     public BlobFolder(Path folder, LongSupplier nanoClock) throws IOException {
-        this(folder, folder.resolve(UPLOADS).toFile()::getUsableSpace, nanoClock);
+        this(folder, new FreeSpace(folder.resolve(UPLOADS)), nanoClock);
     }
 
     BlobFolder(Path folder, LongSupplier freeBytes, LongSupplier nanoClock) throws IOException {
