@@ -53,7 +53,7 @@ public final class Canonicalizer {
 
     public static LoopBody canonicalize(LoopBody traced, Budget budget) {
         // Each of these starts a few searches of the whole body.
-        long searches = 1
+        long searches = 1L
                 + traced.where(node -> node.isCarried() || (node.is(Operation.RESULT) && node.depth() == 1))
                         .size();
         budget.spend(STEPS_PER_SEARCHED_NODE * searches * traced.nodes().size());
