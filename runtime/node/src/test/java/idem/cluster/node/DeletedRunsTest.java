@@ -1,4 +1,7 @@
 package idem.cluster.node;
+import idem.cluster.index.IndexFollower;
+import idem.cluster.protocol.Request;
+import java.util.function.Consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,6 +125,83 @@ class DeletedRunsTest {
             cluster.client.hold(run, "");
             cluster.client.delete(run);
         }
+    }
+
+    @Test
+    void aHoldKeepsARunFromADeletionThatARecoveryMissedUntilItIsReleased() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String run = recoverWithout(cluster, _ -> {}, cluster.client::delete);
+            cluster.client.hold(run, "audit");
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+
+            ClusterStatus met = cluster.awaitStatus(status -> status.deleted().contains(1));
+            assertThat(met.runs()).extracting(RunStatus::hold).containsExactly("audit");
+            cluster.awaitSettled(3);
+            cluster.kill(cluster.config.founders().subList(1, 3));
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("audit");
+            assertThat(cluster.client.results(1))
+                    .isNotEmpty()
+                    .allMatch(result -> Sha256.of(cluster.client.fetch(result)).equals(result.sha256()));
+            cluster.client.hold(run, "");
+            assertThat(cluster.client.status().runs()).isEmpty();
+        }
+    }
+
+    @Test
+    void aHoldThatWasReleasedKeepsNoDeletedRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            recoverWithout(cluster, run -> cluster.client.hold(run, "audit"), run -> {
+                cluster.client.hold(run, "");
+                cluster.client.delete(run);
+            });
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+
+            assertThat(cluster.awaitStatus(status -> status.deleted().contains(1)).runs()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDiskThatARecoveryMissedRepeatsARelease() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            recoverWithout(cluster, run -> cluster.client.hold(run, "audit"), run -> cluster.client.hold(run, ""));
+            assertThat(cluster.client.status().runs()).extracting(RunStatus::hold).containsExactly("audit");
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+
+            cluster.awaitStatus(status -> status.runs().getFirst().hold().isEmpty());
+        }
+    }
+
+    @Test
+    void aReleaseLiftsNoHoldThatItDidNotKnowOfWhateverTheClocksSay() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String run = recoverWithout(cluster, identity -> cluster.client.hold(identity, "audit"), identity ->
+                    cluster.ask(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
+            cluster.client.hold(run, "lawsuit");
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+            cluster.awaitSettled(3);
+
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("lawsuit");
+        }
+    }
+
+    /** Makes a run, and recovers the first node alone, whose disk has what was done {@code before} but not what was {@code missed}. */
+    private static String recoverWithout(InProcessCluster cluster, Consumer<String> before, Consumer<String> missed) throws Exception {
+        LeavingDisksTest.squares(cluster);
+        String run = cluster.awaitSettled(3).runs().getFirst().identity();
+        before.accept(run);
+        List<Address> first = cluster.config.founders().subList(0, 1);
+        cluster.kill(first);
+        cluster.client.status();
+        missed.accept(run);
+        Thread.sleep(IndexFollower.meanGap(3).multipliedBy(3));
+        cluster.kill(cluster.config.founders().subList(1, 3));
+        cluster.start(first);
+        assertThat(recover(cluster).runs()).hasSize(1);
+        return run;
     }
 
     private static ClusterStatus recover(InProcessCluster cluster) throws IOException, InterruptedException {
