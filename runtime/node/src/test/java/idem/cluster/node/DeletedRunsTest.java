@@ -1,13 +1,12 @@
 package idem.cluster.node;
-import idem.cluster.index.IndexFollower;
-import idem.cluster.protocol.Request;
-import java.util.function.Consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
@@ -17,6 +16,7 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -158,7 +158,9 @@ class DeletedRunsTest {
 
             cluster.start(cluster.config.founders().subList(1, 3));
 
-            assertThat(cluster.awaitStatus(status -> status.deleted().contains(1)).runs()).isEmpty();
+            assertThat(cluster.awaitStatus(status -> status.deleted().contains(1))
+                            .runs())
+                    .isEmpty();
         }
     }
 
@@ -166,7 +168,9 @@ class DeletedRunsTest {
     void aDiskThatARecoveryMissedRepeatsARelease() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             recoverWithout(cluster, run -> cluster.client.hold(run, "audit"), run -> cluster.client.hold(run, ""));
-            assertThat(cluster.client.status().runs()).extracting(RunStatus::hold).containsExactly("audit");
+            assertThat(cluster.client.status().runs())
+                    .extracting(RunStatus::hold)
+                    .containsExactly("audit");
 
             cluster.start(cluster.config.founders().subList(1, 3));
 
@@ -177,8 +181,10 @@ class DeletedRunsTest {
     @Test
     void aReleaseLiftsNoHoldThatItDidNotKnowOfWhateverTheClocksSay() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            String run = recoverWithout(cluster, identity -> cluster.client.hold(identity, "audit"), identity ->
-                    cluster.ask(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
+            String run = recoverWithout(
+                    cluster,
+                    identity -> cluster.client.hold(identity, "audit"),
+                    identity -> cluster.ask(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
             cluster.client.hold(run, "lawsuit");
 
             cluster.start(cluster.config.founders().subList(1, 3));
@@ -189,7 +195,8 @@ class DeletedRunsTest {
     }
 
     /** Makes a run, and recovers the first node alone, whose disk has what was done {@code before} but not what was {@code missed}. */
-    private static String recoverWithout(InProcessCluster cluster, Consumer<String> before, Consumer<String> missed) throws Exception {
+    private static String recoverWithout(InProcessCluster cluster, Consumer<String> before, Consumer<String> missed)
+            throws Exception {
         LeavingDisksTest.squares(cluster);
         String run = cluster.awaitSettled(3).runs().getFirst().identity();
         before.accept(run);
