@@ -87,9 +87,10 @@ final class RunOption {
                     + "; name it by that number, or by its identity");
         }
         if (theirs.isEmpty()
+                && !ours.isEmpty()
                 && submitted.all().stream()
-                        .anyMatch(run -> matches(run.number(), run.identity())
-                                && cluster.deleted().contains(run.number()))) {
+                        .filter(run -> matches(run.number(), run.identity()))
+                        .allMatch(run -> run.isDeletedFrom(cluster))) {
             throw deleted();
         }
         if (!theirs.containsAll(ours)) {

@@ -6,6 +6,7 @@ import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.RunSerial;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -27,12 +29,27 @@ import java.util.stream.Stream;
  * this is the only witness of the runs that came after it.
  */
 final class SubmissionLog {
-    private static final Pattern LINE = Pattern.compile("(lost )?(\\d{1,18}) (\\S{36})");
+    private static final Pattern LINE =
+            Pattern.compile("(lost )?(\\d{1,18}) (\\S{36})(?: (\\p{XDigit}{16})/(\\d{1,18})\\.)?");
 
-    record Submission(long number, String identity) {
+    /** Version 0.2.0 noted no serial. A full stop shows that the line has all of one. */
+    record Submission(long number, String identity, RunSerial serial) {
+        Submission(long number, String identity) {
+            this(number, identity, RunSerial.NONE);
+        }
+
+        boolean isDeletedFrom(ClusterStatus cluster) {
+            return serial.isKnown()
+                    ? cluster.tombstones().cover(identity, serial)
+                    : cluster.deleted().contains(number);
+        }
+
         @Override
         public String toString() {
-            return number + " " + identity;
+            return number + " " + identity
+                    + (serial.isKnown()
+                            ? " " + HexFormat.of().toHexDigits(serial.draw()) + "/" + serial.number() + "."
+                            : "");
         }
     }
 
@@ -51,7 +68,11 @@ final class SubmissionLog {
         for (String line : text.lines().toList()) {
             Matcher fields = LINE.matcher(line);
             if (fields.matches()) {
-                Submission run = new Submission(Long.parseLong(fields.group(2)), fields.group(3));
+                RunSerial serial = fields.group(4) == null
+                        ? RunSerial.NONE
+                        : new RunSerial(
+                                HexFormat.fromHexDigitsToLong(fields.group(4)), Long.parseLong(fields.group(5)));
+                Submission run = new Submission(Long.parseLong(fields.group(2)), fields.group(3), serial);
                 earlier.add(run);
                 if (fields.group(1) != null) {
                     struckOut.add(run);
@@ -74,7 +95,7 @@ final class SubmissionLog {
         Set<String> known = cluster.runs().stream().map(RunStatus::identity).collect(Collectors.toSet());
         return earlier.stream()
                 .filter(run -> !known.contains(run.identity()) && !struckOut.contains(run))
-                .filter(run -> !cluster.deleted().contains(run.number()))
+                .filter(run -> !run.isDeletedFrom(cluster))
                 .toList();
     }
 

@@ -195,7 +195,7 @@ final class SubmitCommand extends Subcommand {
             String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";
             lastWords.replace(goesOn);
             if (twinOf == null) {
-                submitted.add(new SubmissionLog.Submission(run.id(), run.identity()), stderr());
+                submitted.add(new SubmissionLog.Submission(run.id(), run.identity(), client.latestSerial()), stderr());
             }
             save(hashes);
             json.nameRun(run.id(), run.identity());

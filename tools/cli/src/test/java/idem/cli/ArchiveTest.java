@@ -313,6 +313,27 @@ class ArchiveTest {
         assertThat(idem(2, "runs")).contains("absolute path");
     }
 
+    @Test
+    void aForgottenRunIsNotTakenForADeletedOneThatHadItsNumber() throws IOException {
+        found(3, archive());
+        takeOutLine("archive");
+        idem(0, "submit", "hello");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "submit", "hello");
+        String ofTheFirstClient = Files.readString(cluster().resolve("submitted"));
+        restore();
+        assertThat(idem(0, "submit", "hello")).contains("is run 2");
+        idem(0, "delete", 2);
+        assertThat(idem(2, "results", 2)).contains("has been deleted").doesNotContain("forgotten");
+
+        Files.writeString(cluster().resolve("submitted"), ofTheFirstClient);
+
+        assertThat(idem(2, "results", 2))
+                .contains("has forgotten 1 of its runs")
+                .doesNotContain("deleted");
+    }
+
     /** Returns once the rule has deleted a run that ended after all the others. */
     private void awaitAPassOfTheRule() throws InterruptedException {
         while (idem(0, "runs").matches("(?s).*(running|queued).*")) {

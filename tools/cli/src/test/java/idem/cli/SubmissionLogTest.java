@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.LeaderHistory;
-import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.Origin;
-import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
@@ -114,10 +113,9 @@ class SubmissionLogTest {
                 number,
                 List.of(),
                 List.of(),
-                NumberRanges.EMPTY,
+                Tombstones.NONE,
                 0,
                 false,
-                Safeguards.NONE,
                 LeaderHistory.EMPTY,
                 0);
     }

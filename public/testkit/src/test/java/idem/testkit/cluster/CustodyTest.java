@@ -87,7 +87,7 @@ class CustodyTest {
         var answer = scene.simulation.client.ask(again, Reply.Admission.class);
         scene.await("the answer", 10, answer::isDone);
 
-        assertThat(answer.join()).isEqualTo(new Reply.Submitted(1));
+        assertThat(answer.join()).matches(CustodyTest::acceptsRunOne);
     }
 
     @Test
@@ -108,7 +108,8 @@ class CustodyTest {
                 .toList();
         simulation.holdsWithin(seconds(5), () -> false);
 
-        assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(new Reply.Submitted(1)));
+        assertThat(answers)
+                .allSatisfy(answer -> assertThat(answer).isCompletedWithValueMatching(CustodyTest::acceptsRunOne));
         assertThat(entries).filteredOn(Entry.Submit.class::isInstance).hasSize(1);
     }
 
@@ -174,5 +175,9 @@ class CustodyTest {
             world.timeline.step();
             afterEachStep.accept(world);
         }
+    }
+
+    private static boolean acceptsRunOne(Reply reply) {
+        return reply instanceof Reply.Submitted submitted && submitted.run() == 1;
     }
 }

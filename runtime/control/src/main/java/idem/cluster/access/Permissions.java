@@ -24,9 +24,6 @@ public final class Permissions {
     /** This leaves half of the numbers that a {@link idem.cluster.transport.RunTag} can hold. */
     private static final long HIGHEST_NUMBER_SKIPPED = Integer.MAX_VALUE;
 
-    /** Each hold or release must be later than the last, so there must always be later times. */
-    private static final long LATEST_HOLD_MS = Long.MAX_VALUE / 2;
-
     private Permissions() {}
 
     /** Returns the least role that may use a service at all. Its requests may need more. */
@@ -57,8 +54,8 @@ public final class Permissions {
                     Request.Delete _,
                     Request.Archived _,
                     Request.AwaitArchive _ -> Role.SUBMITTER;
-            case Request.Hold hold -> hold.atMs() <= LATEST_HOLD_MS ? Role.OPERATOR : Role.NODE;
-            case Request.Retain _,
+            case Request.Hold _,
+                    Request.Retain _,
                     Request.Safeguard _,
                     Request.Drain _,
                     Request.Drained _,

@@ -84,7 +84,8 @@ final class AccessHandler {
 
     private CompletableFuture<Reply> make(Principal who, Request.ForLeader asked) {
         Request.ForLeader request = asked instanceof Request.Submit submit
-                ? new Request.Submit(submit.identity(), submit.origin().submittedBy(who.name()), submit.state())
+                ? new Request.Submit(
+                        submit.identity(), submit.origin().submittedBy(who.name()), submit.state(), submit.stamp())
                 : asked;
         if (who.role().includes(Role.OPERATOR)) {
             return handlers.apply(request);
@@ -110,7 +111,7 @@ final class AccessHandler {
     private static Optional<String> outcomeOf(Reply reply) {
         return switch (reply) {
             case Reply.Done _ -> Optional.of("done");
-            case Reply.Submitted(long run) -> Optional.of("done: run " + run);
+            case Reply.Submitted submitted -> Optional.of("done: run " + submitted.run());
             case Reply.Refused(String why) -> Optional.of("refused: " + why);
             case Reply.KeyTaken(String why) -> Optional.of("refused: " + why);
             default -> Optional.empty();

@@ -34,7 +34,8 @@ final class DeletionHandler {
 
     CompletableFuture<Reply> delete(String identity) {
         return commit(new Entry.Delete(identity), "on request").thenCompose(ledger -> {
-            if (ledger.deletions().recent().contains(identity)) {
+            if (ledger.deletions().recent().contains(identity)
+                    && ledger.runWithIdentity(identity).isEmpty()) {
                 return doneOnceOnDisks(ledger, "the run is deleted");
             }
             return CompletableFuture.completedFuture(ledger.runWithIdentity(identity)
@@ -45,18 +46,23 @@ final class DeletionHandler {
         });
     }
 
+    /** A release may let a deletion of another history take effect. */
     CompletableFuture<Reply> hold(Request.Hold hold) {
+        String state = hold.reason().isEmpty() ? "released" : "held";
         return term.read()
-                .thenCompose(ledger -> {
-                    long lastMs = ledger.runWithIdentity(hold.identity())
-                            .map(run -> run.lifecycle().holdChangedAtMs())
-                            .orElse(0L);
-                    return term.commit(
-                            new Entry.Hold(hold.identity(), hold.reason(), Math.max(lastMs + 1, hold.atMs())));
-                })
-                .thenApply(ledger -> ledger.runWithIdentity(hold.identity())
-                        .map(run -> replyTo(hold, run))
-                        .orElseGet(() -> noSuchRun(hold.identity())));
+                .thenCompose(before -> before.runWithIdentity(hold.identity())
+                        .map(run -> commit(
+                                        new Entry.ChangeHold(run.identity(), hold.reason(), term.draw()),
+                                        "now that it is released")
+                                .thenCompose(after -> {
+                                    if (after.run(run.id()).isEmpty()
+                                            && !hold.reason().isEmpty()) {
+                                        return CompletableFuture.completedFuture(noSuchRun(run.identity()));
+                                    }
+                                    LOG.info("run {} ({}) is {}", run.id(), run.identity(), state);
+                                    return doneOnceOnDisks(after, "the run is " + state);
+                                }))
+                        .orElseGet(() -> CompletableFuture.completedFuture(noSuchRun(hold.identity()))));
     }
 
     CompletableFuture<Reply> noteArchived(Request.Archived report) {
@@ -109,14 +115,6 @@ final class DeletionHandler {
                 .filter(run -> !run.isRunning() && whole.equals(report.isWhole().get(run.identity())))
                 .map(RunRecord::id)
                 .toList();
-    }
-
-    private static Reply replyTo(Request.Hold hold, RunRecord run) {
-        if (!run.lifecycle().hold().equals(hold.reason())) {
-            return new Reply.NotYet("another hold or release came in between");
-        }
-        LOG.info("run {} ({}) is {}", run.id(), run.identity(), run.lifecycle().isHeld() ? "held" : "released");
-        return new Reply.Done();
     }
 
     private CompletableFuture<Ledger> commit(Entry entry, String cause) {

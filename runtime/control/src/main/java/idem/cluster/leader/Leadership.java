@@ -192,7 +192,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Archived archived -> deletions.noteArchived(archived);
             case Request.Safeguard change -> deletions.safeguard(change);
             case Request.AwaitArchive _ -> recovery.commit(new Entry.AwaitArchive());
-            case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
+            case Request.AddTombstones found -> recovery.add(found.tombstones());
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
@@ -361,10 +361,9 @@ public final class Leadership implements BlobCatalogue {
                 lacking.keySet().stream()
                         .filter(run -> ledger.runWithIdentity(run).isPresent())
                         .toList(),
-                ledger.deletions().tombstones().numbers(),
+                ledger.deletions().tombstones(),
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
-                ledger.deletions().safeguards(),
                 ledger.roster().lineage(),
                 ledger.version()));
     }

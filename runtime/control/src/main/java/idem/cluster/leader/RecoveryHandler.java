@@ -110,8 +110,7 @@ final class RecoveryHandler {
         Ledger ledger = term.ledger();
         Tombstones deleted = ledger.deletions().tombstones();
         if (!deleted.include(request.tombstones())) {
-            return term.commitLarge(new Entry.AddTombstones(request.tombstones()))
-                    .thenCompose(_ -> updateIndex(request));
+            return add(request.tombstones()).thenCompose(_ -> updateIndex(request));
         }
         for (Request.Hold hold : request.holds()) {
             if (ledger.runWithIdentity(hold.identity())
@@ -181,6 +180,11 @@ final class RecoveryHandler {
                         .orElseGet(() -> ledger.deletions().tombstones().cover(request.identity(), request.serial())
                                 ? new Reply.Refused("it has been deleted")
                                 : new Reply.NotYet("it has no such run")));
+    }
+
+    /** Repeats what a disk knows. Every hold is first put where a deletion yields to it. */
+    CompletableFuture<Reply> add(Tombstones found) {
+        return term.commit(new Entry.AdoptHolds(term.draw())).thenCompose(_ -> commit(new Entry.AddTombstones(found)));
     }
 
     CompletableFuture<Reply> end() {

@@ -104,16 +104,23 @@ final class RunHandler {
         return replicationCheck
                 .name(
                         blobs,
-                        () -> term.commit(
-                                new Entry.Submit(submit.identity(), submit.origin(), submit.state(), term.draw())))
+                        () -> term.commit(new Entry.Submit(
+                                submit.identity(), submit.origin(), submit.state(), term.draw(), submit.stamp())))
                 .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
                         .filter(RunRecord::isQueued)
                         .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
                         .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
-                .thenApply(ledger -> ledger.runFor(submit.identity(), submit.origin())
-                        .map(run -> replyTo(submit, run))
-                        .orElseGet(() -> new Reply.Refused(
-                                "run " + submit.identity() + " was accepted, and has since been deleted")))
+                .thenApply(
+                        ledger -> ledger.runFor(submit.identity(), submit.origin())
+                                .map(run -> replyTo(submit, run))
+                                .orElseGet(
+                                        () -> new Reply.Refused(
+                                                "run " + submit.identity()
+                                                        + (ledger.deletions()
+                                                                        .recent()
+                                                                        .contains(submit.identity())
+                                                                ? " was accepted, and has since been deleted"
+                                                                : " may have been accepted, and be among the many that were deleted since; submit it again if you want it"))))
                 .exceptionallyCompose(RunHandler::explain);
     }
 
@@ -125,7 +132,7 @@ final class RunHandler {
         return Keys.objectionTo(submit.origin(), run)
                 .filter(_ -> !isResent)
                 .<Reply>map(Reply.KeyTaken::new)
-                .orElseGet(() -> new Reply.Submitted(run.id()));
+                .orElseGet(() -> new Reply.Submitted(run.id(), run.serial()));
     }
 
     private static CompletableFuture<Reply> explain(Throwable failure) {

@@ -45,6 +45,16 @@ public record Deletions(
                 .toList();
     }
 
+    /** Says whether an earlier try at a submission may have made a run that has gone since. */
+    boolean mayInclude(Entry.Submit submit) {
+        SubmitStamp stamp = submit.stamp();
+        NumberRanges numbers = tombstones.numbers();
+        return recent.contains(submit.identity())
+                || (stamp != null
+                        && numbers.highest() > stamp.lastRun()
+                        && numbers.count() - stamp.deletedRuns() > recent.size());
+    }
+
     Deletions adding(Tombstones more, List<RunRecord> gone) {
         List<String> all = Stream.concat(recent.stream(), gone.stream().map(RunRecord::identity))
                 .toList();

@@ -46,9 +46,19 @@ public sealed interface Entry {
             @Tag(1) String identity,
             @Tag(2) Origin origin,
             @Tag(3) RunState state,
-            @Tag(30) long leadersDraw) implements Entry {
+            @Tag(30) long leadersDraw,
+            @Tag(31) @Nullable SubmitStamp stamp)
+            implements Entry {
+        public Submit(String identity, Origin origin, RunState state, long leadersDraw) {
+            this(identity, origin, state, leadersDraw, null);
+        }
+
         public Submit(String identity, Origin origin, RunState state) {
             this(identity, origin, state, 0);
+        }
+
+        boolean mayFollowAnotherTry() {
+            return stamp != null && stamp.leadersDraw() != leadersDraw;
         }
     }
 
@@ -185,6 +195,17 @@ public sealed interface Entry {
     /** Repeats deletions that a disk knows of, and that the ledger has forgotten. */
     @Tag(31)
     record AddTombstones(@Tag(1) Tombstones tombstones) implements Entry {}
+
+    /** Changes a run's {@link Holds}. An empty reason only releases them. */
+    @Tag(38)
+    record ChangeHold(
+            @Tag(1) String identity,
+            @Tag(2) String reason,
+            @Tag(3) long leadersDraw) implements Entry {}
+
+    /** Adds to the {@link Holds} those that only the runs' own records show. */
+    @Tag(39)
+    record AdoptHolds(@Tag(1) long leadersDraw) implements Entry {}
 
     /** Sets {@link Lifecycle#hold}, unless that has a later change. */
     @Tag(32)

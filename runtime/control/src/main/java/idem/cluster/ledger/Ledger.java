@@ -77,7 +77,10 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
-            case Entry.Restore restore -> withNothingArchived().restore(restore.run(), restore.startInAnyFormat());
+            case Entry.Restore restore ->
+                withNothingArchived()
+                        .restore(restore.run(), restore.startInAnyFormat())
+                        .showingHolds();
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,
@@ -98,6 +101,12 @@ public record Ledger(
                 runWithIdentity(hold.identity())
                         .map(run -> with(run.after(hold)))
                         .orElseGet(() -> with(roster));
+            case Entry.ChangeHold hold ->
+                runWithIdentity(hold.identity())
+                        .map(run ->
+                                with(run.withHold(hold.reason())).changingHold(run, hold.reason(), hold.leadersDraw()))
+                        .orElseGet(() -> with(roster));
+            case Entry.AdoptHolds adopt -> adoptHolds(adopt.leadersDraw());
             case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs(), retain.awaitsArchive()));
             case Entry.Archived archived ->
                 archived.archive() == deletions.safeguards().archive().id()
@@ -214,10 +223,35 @@ public record Ledger(
         return gone.isEmpty() ? this : without(Tombstones.of(gone));
     }
 
+    private Ledger changingHold(RunRecord run, String reason, long draw) {
+        return without(Tombstones.NONE.with(
+                deletions.tombstones().holds().changed(run, Twins.partnerOf(run, runs), reason, draw)));
+    }
+
+    private Ledger adoptHolds(long draw) {
+        Ledger next = with(roster);
+        for (RunRecord run : runs) {
+            if (run.lifecycle().isHeld()
+                    && deletions.tombstones().holds().reasonFor(run).isEmpty()) {
+                next = next.changingHold(run, run.lifecycle().hold(), draw);
+            }
+        }
+        return next;
+    }
+
+    /** A run that a recovery has found may come with another history's last word on its hold. */
+    private Ledger showingHolds() {
+        return deletions.tombstones().holds().byRun().isEmpty() ? this : without(Tombstones.NONE);
+    }
+
     private Ledger without(Tombstones tombstones) {
-        Predicate<RunRecord> goes = run -> tombstones.cover(run.identity(), run.serial());
+        Tombstones all = deletions.tombstones().plus(tombstones);
+        Predicate<RunRecord> goes = run -> all.cover(run.identity(), run.serial());
         List<RunRecord> gone = runs.stream().filter(goes).toList();
-        List<RunRecord> kept = runs.stream().filter(goes.negate()).toList();
+        List<RunRecord> kept = runs.stream()
+                .filter(goes.negate())
+                .map(run -> all.holds().shownOn(run, deletions.tombstones().holds()))
+                .toList();
         return new Ledger(
                 version,
                 generation,
@@ -311,8 +345,7 @@ public record Ledger(
     }
 
     private Ledger submit(Entry.Submit submit) {
-        return runFor(submit.identity(), submit.origin()).isPresent()
-                        || deletions.recent().contains(submit.identity())
+        return runFor(submit.identity(), submit.origin()).isPresent() || deletions.mayInclude(submit)
                 ? with(roster)
                 : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
     }

@@ -32,6 +32,10 @@ public record NumberRanges(@Tag(1) List<Span> spans) {
         return spans.isEmpty() ? 0 : spans.getLast().last;
     }
 
+    public long count() {
+        return spans.stream().mapToLong(span -> span.last - span.first + 1).sum();
+    }
+
     public NumberRanges plus(NumberRanges more) {
         return joining(Stream.concat(spans.stream(), more.spans.stream()));
     }

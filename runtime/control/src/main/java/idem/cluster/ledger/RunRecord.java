@@ -60,7 +60,7 @@ public record RunRecord(
                 false,
                 ticket,
                 List.of(),
-                Lifecycle.of(serial));
+                Lifecycle.of(serial).withSerialInDoubt(submit.mayFollowAnotherTry()));
     }
 
     /** Makes a run that waits in the queue again, as {@code start} shows that it did. It has no results yet. */
@@ -212,7 +212,13 @@ public record RunRecord(
     }
 
     RunRecord after(Entry.Hold hold) {
-        return with(new Lifecycle(serial(), hold.reason(), hold.atMs()));
+        return with(new Lifecycle(serial(), hold.reason(), hold.atMs(), false));
+    }
+
+    RunRecord withHold(String reason) {
+        return lifecycle.hold().equals(reason)
+                ? this
+                : after(new Entry.Hold(identity, reason, lifecycle.holdChangedAtMs() + 1));
     }
 
     /** Keeps whichever hold or release is the later. */

@@ -11,23 +11,26 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Exactly which runs have been deleted. The ledger and every disk keep these for good, and they win over any record of a run.
+ * Exactly which runs have been deleted. The ledger and every disk keep these for good, and they win over any record of a run that is not held.
  * Each leader costs a range, and so may each run that remains, but a deleted run costs nothing. See journal/deleting-runs.md.
  *
  * @param serialsByDraw the numbers in their {@link RunSerial}s
- * @param identities of those that had no serial, since an earlier build accepted them
+ * @param identities of those that had no serial, since an earlier build accepted them, or that may have a second one
  * @param numbers by which users knew them. These are only for messages, since another history may have given one to another run.
  * @param safeguards travel with them, since those too must outlast the control group
+ * @param holds likewise. So whoever knows of a deletion knows of the releases before it.
  */
 public record Tombstones(
         @Tag(1) SortedMap<Long, NumberRanges> serialsByDraw,
         @Tag(2) Set<String> identities,
         @Tag(3) NumberRanges numbers,
-        @Tag(4) Safeguards safeguards) {
+        @Tag(4) Safeguards safeguards,
+        @Tag(5) Holds holds) {
     public static final Tombstones NONE = of(List.of());
 
     public Tombstones {
         safeguards = Objects.requireNonNullElse(safeguards, Safeguards.NONE);
+        holds = Objects.requireNonNullElse(holds, Holds.NONE);
     }
 
     static Tombstones of(List<RunRecord> runs) {
@@ -43,16 +46,21 @@ public record Tombstones(
         return new Tombstones(
                 serials,
                 runs.stream()
-                        .filter(run -> !run.serial().isKnown())
+                        .filter(run ->
+                                !run.serial().isKnown() || run.lifecycle().mayHaveOtherSerial())
                         .map(RunRecord::identity)
                         .collect(Collectors.toSet()),
                 NumberRanges.of(runs.stream().map(RunRecord::id).toList()),
-                Safeguards.NONE);
+                Safeguards.NONE,
+                Holds.NONE);
     }
 
     public boolean cover(String identity, RunSerial serial) {
-        return identities.contains(identity)
-                || serialsByDraw.getOrDefault(serial.draw(), NumberRanges.EMPTY).contains(serial.number());
+        return !holds.keep(identity)
+                && (identities.contains(identity)
+                        || serialsByDraw
+                                .getOrDefault(serial.draw(), NumberRanges.EMPTY)
+                                .contains(serial.number()));
     }
 
     public boolean cover(RunListing run) {
@@ -68,10 +76,15 @@ public record Tombstones(
         more.serialsByDraw.forEach((draw, ranges) -> serials.merge(draw, ranges, NumberRanges::plus));
         Set<String> named = new HashSet<>(identities);
         named.addAll(more.identities);
-        return new Tombstones(serials, named, numbers.plus(more.numbers), safeguards.merge(more.safeguards));
+        return new Tombstones(
+                serials, named, numbers.plus(more.numbers), safeguards.merge(more.safeguards), holds.plus(more.holds));
     }
 
     Tombstones with(Safeguards next) {
-        return new Tombstones(serialsByDraw, identities, numbers, next);
+        return new Tombstones(serialsByDraw, identities, numbers, next, holds);
+    }
+
+    Tombstones with(Holds next) {
+        return new Tombstones(serialsByDraw, identities, numbers, safeguards, next);
     }
 }

@@ -4,6 +4,8 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.SubmitStamp;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.Phase;
@@ -19,7 +21,6 @@ import java.util.Optional;
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
- * @param deleted the numbers of the runs that have been
  * @param keepMs see {@link idem.cluster.ledger.RetentionRule#keepMs}
  * @param version of the ledger
  */
@@ -34,10 +35,9 @@ public record ClusterStatus(
         long lastRun,
         List<Forgotten> forgottenRuns,
         List<String> behind,
-        NumberRanges deleted,
+        Tombstones tombstones,
         long keepMs,
         boolean retentionAwaitsArchive,
-        Safeguards safeguards,
         LeaderHistory lineage,
         long version) {
     /** A run as a disk knows it. Another may have been given its number since. */
@@ -52,6 +52,19 @@ public record ClusterStatus(
     /** Says whether the cluster bears the loss of any minority of its voters: all are serving, and a majority has each blob. */
     public boolean settled() {
         return groupIsWhole && copies.underReplicated() == 0;
+    }
+
+    /** Returns the numbers of the runs that have been deleted. Another history may have given one to another run. */
+    public NumberRanges deleted() {
+        return tombstones.numbers();
+    }
+
+    public Safeguards safeguards() {
+        return tombstones.safeguards();
+    }
+
+    public SubmitStamp stamp() {
+        return new SubmitStamp(lineage.latestDraw(), lastRun, deleted().count());
     }
 
     /** Lists the identities of the forgotten runs. */

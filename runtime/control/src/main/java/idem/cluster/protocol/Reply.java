@@ -11,6 +11,7 @@ import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.RunSerial;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -80,7 +81,7 @@ public sealed interface Reply {
      */
     record Copied(Address twin, boolean wanted) implements Reply {}
 
-    record Submitted(long run) implements Admission {}
+    record Submitted(long run, RunSerial serial) implements Admission {}
 
     /** Too few machines hold these blobs of the submission, which may be made again once more do. */
     record StoreAgain(List<BlobRef> blobs) implements Admission {}

@@ -9,6 +9,7 @@ import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
@@ -196,7 +197,15 @@ public sealed interface Request {
     record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark mark)
             implements ForLeader {}
 
-    record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
+    record Submit(
+            String identity,
+            Origin origin,
+            RunState state,
+            @Nullable SubmitStamp stamp) implements ForLeader {
+        public Submit(String identity, Origin origin, RunState state) {
+            this(identity, origin, state, null);
+        }
+    }
 
     /** Says that a submission has failed, so that its blobs may go at once, unless something else needs them. */
     record GiveUp(List<String> hashes) implements ForLeader {}
@@ -211,7 +220,7 @@ public sealed interface Request {
 
     record Delete(String identity) implements ForLeader {}
 
-    /** Keeps a run from being deleted, or with an empty reason lifts that. The time is by the client's wall clock. */
+    /** Keeps a run from being deleted, or with an empty reason lifts that. Only an index gives {@code atMs}; see {@link idem.cluster.ledger.Lifecycle#holdChangedAtMs}. */
     record Hold(String identity, String reason, long atMs) implements ForLeader {}
 
     /** Sets the {@link idem.cluster.ledger.RetentionRule}. */

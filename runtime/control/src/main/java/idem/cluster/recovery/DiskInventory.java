@@ -20,9 +20,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up what some disks hold. A run that any of them knows to have been deleted is left out. */
+/** Adds up what some disks hold. A run that any of them knows to have been deleted is left out, unless it is held. */
 public final class DiskInventory {
     private final Map<String, List<Integer>> holders = new HashMap<>();
+
+    /** Includes the deleted runs, since a later disk may know of a hold. */
+    private List<RunListing> listed = List.of();
+
     private List<RunListing> runs = List.of();
     private RunStarts starts = RunStarts.NONE;
     private Tombstones tombstones = Tombstones.NONE;
@@ -33,8 +37,8 @@ public final class DiskInventory {
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
         tombstones = tombstones.plus(contents.tombstones());
-        runs = RunListing.byRun(
-                Stream.concat(runs.stream(), contents.runs().stream()).filter(run -> !tombstones.cover(run)));
+        listed = RunListing.byRun(Stream.concat(listed.stream(), contents.runs().stream()));
+        runs = listed.stream().filter(run -> !tombstones.cover(run)).toList();
         starts = starts.plus(contents.starts());
     }
 

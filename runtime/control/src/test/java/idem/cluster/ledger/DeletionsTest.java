@@ -113,6 +113,35 @@ class DeletionsTest {
     }
 
     @Test
+    void aSubmissionThatIsSentAgainAfterManyDeletionsStartsNoSecondRun() {
+        var stopped = RunState.stopped(Phase.CANCELLED, List.of(), null, "");
+        var late = new Entry.Submit("late", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 0, 0));
+        apply(late, new Entry.Delete("late"));
+        for (int run = 2; run <= 300; run++) {
+            submit("run " + run, Phase.FINISHED);
+            apply(new Entry.Delete("run " + run), late);
+            assertThat(identities()).isEmpty();
+        }
+
+        apply(new Entry.Submit("new", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 200, 200)));
+
+        assertThat(identities()).containsExactly("new");
+    }
+
+    @Test
+    void aHoldOfVersion020OnATwinKeepsBothFromAnotherHistorysDeletion() {
+        submit("run", Checks.CONFIRM);
+        submit("twin", Checks.CONFIRM.ofTwin("run"));
+        Tombstones elsewhere = ledger.apply(new Entry.Delete("run")).deletions().tombstones();
+
+        apply(new Entry.Hold("twin", "audit", 10), new Entry.AdoptHolds(DRAW), new Entry.AddTombstones(elsewhere));
+        assertThat(identities()).containsExactly("run", "twin");
+
+        apply(new Entry.ChangeHold("twin", "", DRAW));
+        assertThat(identities()).isEmpty();
+    }
+
+    @Test
     void aSharedBlobKeepsTheHoldersThatOnlyTheDeletedRunNamed() {
         var own = new BlobRef("shared", 1, List.of(1));
         submit("stays", Phase.FINISHED, own);

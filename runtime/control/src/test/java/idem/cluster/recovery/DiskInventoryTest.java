@@ -2,7 +2,6 @@ package idem.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexProgress;
@@ -14,6 +13,7 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.RunStarts;
+import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.transport.RunSerial;
@@ -191,7 +191,6 @@ class DiskInventoryTest {
     }
 
     @Test
-    @OpenBug(name = "first-try-of-a-deleted-run-returns", symptom = "the runs that come back")
     void norDoesSuchATryBringItBackOnceItIsDeleted() {
         Tombstones deleted = acceptedBy(2)
                 .apply(new Entry.Advance(1, new RunCommand.Cancel()))
@@ -222,8 +221,10 @@ class DiskInventoryTest {
         return new Entry.Reissue(List.of(new QueueTicket.Change(2, from, to)));
     }
 
+    /** The client had begun under the leader whose draw is 1. */
     private static Ledger acceptedBy(long leadersDraw) {
-        return Ledger.EMPTY.apply(new Entry.Submit("run", Origin.UNKNOWN, SUBMITTED, leadersDraw));
+        return Ledger.EMPTY.apply(
+                new Entry.Submit("run", Origin.UNKNOWN, SUBMITTED, leadersDraw, new SubmitStamp(1, 0, 0)));
     }
 
     /** A log is not believed about the number of a run that has not begun. */

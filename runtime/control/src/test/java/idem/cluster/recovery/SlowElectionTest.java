@@ -3,8 +3,7 @@ package idem.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.LeaderHistory;
-import idem.cluster.ledger.NumberRanges;
-import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
@@ -69,10 +68,9 @@ class SlowElectionTest {
                         0,
                         List.of(),
                         List.of(),
-                        NumberRanges.EMPTY,
+                        Tombstones.NONE,
                         0,
                         false,
-                        Safeguards.NONE,
                         LeaderHistory.EMPTY,
                         0));
             default -> new Reply.Done();

@@ -14,6 +14,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
@@ -286,6 +287,11 @@ public final class ClusterClient implements AutoCloseable {
         return cluster.nodes().stream().filter(node -> node.node() == owner).findAny();
     }
 
+    /** Returns the serial of the run that this client's latest submission has yielded. */
+    public RunSerial latestSerial() {
+        return submitter.latestSerial();
+    }
+
     /** Gives no later run a number up to {@code lastRun}. */
     public void skipRuns(long lastRun) {
         line.ask(new Request.SkipRuns(lastRun), Reply.Done.class);
@@ -304,7 +310,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Keeps a run from being deleted, or with an empty reason lifts that. */
     public void hold(String identity, String reason) {
-        line.ask(new Request.Hold(identity, reason, System.currentTimeMillis()), Reply.Done.class);
+        line.ask(new Request.Hold(identity, reason, 0), Reply.Done.class);
     }
 
     /** Has runs deleted once they have been over for so long, or with zero never. */

@@ -5,12 +5,14 @@ import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobClient;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Build;
+import idem.cluster.transport.RunSerial;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
@@ -42,12 +44,17 @@ final class Submitter {
     private final EarlyUploads earlyUploads;
     private final AtomicBoolean sendsAhead = new AtomicBoolean();
     private volatile int expectedCores;
+    private volatile RunSerial latestSerial = RunSerial.NONE;
 
     Submitter(LeaderClient line, BlobClient blobs, Transfers transfers) {
         this.line = line;
         this.blobs = blobs;
         this.transfers = transfers;
         this.earlyUploads = new EarlyUploads(blobs);
+    }
+
+    RunSerial latestSerial() {
+        return latestSerial;
     }
 
     void expectCores(int cores) {
@@ -121,6 +128,7 @@ final class Submitter {
         Submission submission;
         List<byte[]> contents;
         List<BlobRef> stored;
+        SubmitStamp stamp;
         try {
             submission = Submission.of(
                     program,
@@ -139,6 +147,7 @@ final class Submitter {
                             Stream.of(jar, hashes, files, submission.plan()), submission.packsAndOriginals().stream())
                     .toList();
             stored = await(uploads, contents);
+            stamp = line.status().stamp();
         } catch (ClusterException e) {
             throw giveUp(uploads, e);
         }
@@ -148,8 +157,9 @@ final class Submitter {
                     .along(submission.line());
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
-            switch (record(new Request.Submit(identity.toString(), origin, state))) {
+            switch (record(new Request.Submit(identity.toString(), origin, state, stamp))) {
                 case Reply.Submitted submitted -> {
+                    latestSerial = submitted.serial();
                     return submitted.run();
                 }
                 case Reply.KeyTaken(String why) -> throw giveUp(uploads, new KeyTakenException(why));

@@ -11,8 +11,7 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
-import idem.cluster.ledger.NumberRanges;
-import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -115,10 +114,9 @@ class StoringAgainTest {
                         runs.size(),
                         List.of(),
                         List.of(),
-                        NumberRanges.EMPTY,
+                        Tombstones.NONE,
                         0,
                         false,
-                        Safeguards.NONE,
                         LeaderHistory.EMPTY,
                         0));
             case Request.Submit submit -> {

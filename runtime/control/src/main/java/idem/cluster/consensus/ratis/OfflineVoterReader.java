@@ -98,7 +98,13 @@ public record OfflineVoterReader(
         long number = run.state().execution().hasBegun() ? run.id() : RunListing.NO_NUMBER;
         if (run.state().phase() != Phase.FINISHED) {
             return new RunListing(
-                    number, run.identity(), listing.origin(), null, List.of(), listing.results(), run.lifecycle());
+                    number,
+                    run.identity(),
+                    listing.origin(),
+                    null,
+                    List.of(),
+                    listing.results(),
+                    run.lifecycle().withSerialInDoubt(number == RunListing.NO_NUMBER));
         }
         RunListing.Stop stop = Objects.requireNonNull(listing.stop()).unconfirmed();
         return new RunListing(

@@ -1,0 +1,86 @@
+package idem.cluster.ledger;
+
+import idem.cluster.transport.RunSerial;
+import idem.verifier.stored.Tag;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The holds that stand, as an observed-remove set: a release lifts only those that its own history knew of. So two histories merge without
+ * a clock, and a hold that still stands beside a deletion was unknown to it. See journal/bugs/old-tombstone-beats-a-hold.md.
+ *
+ * @param byRun by the run's identity. A hold is listed for the run's twin too, without its reason.
+ * @param releasedByDraw the numbers of the holds that have been lifted
+ */
+public record Holds(
+        @Tag(1) SortedMap<String, List<Hold>> byRun, @Tag(2) SortedMap<Long, NumberRanges> releasedByDraw) {
+    public static final Holds NONE = new Holds(new TreeMap<>(), new TreeMap<>());
+
+    /** Like a {@link RunSerial}, it is named by the draw of the leader that placed it, and a number that this counts up. */
+    public record Hold(
+            @Tag(1) long draw, @Tag(2) long number, @Tag(3) String reason) {}
+
+    boolean keep(String identity) {
+        return byRun.containsKey(identity);
+    }
+
+    /** Lifts the holds that were placed on a run, and places another, unless the reason is empty. */
+    Holds changed(RunRecord run, Optional<RunRecord> partner, String reason, long draw) {
+        var change = new Holds(new TreeMap<>(), new TreeMap<>());
+        placedOn(run)
+                .forEach(hold -> change.releasedByDraw.merge(
+                        hold.draw, NumberRanges.of(List.of(hold.number)), NumberRanges::plus));
+        if (!reason.isEmpty()) {
+            long number = lastNumberOf(draw) + 1;
+            change.byRun.put(run.identity(), List.of(new Hold(draw, number, reason)));
+            partner.ifPresent(other -> change.byRun.put(other.identity(), List.of(new Hold(draw, number, ""))));
+        }
+        return plus(change);
+    }
+
+    Holds plus(Holds more) {
+        SortedMap<Long, NumberRanges> released = new TreeMap<>(releasedByDraw);
+        more.releasedByDraw.forEach((draw, numbers) -> released.merge(draw, numbers, NumberRanges::plus));
+        SortedMap<String, List<Hold>> standing = Stream.of(byRun, more.byRun)
+                .flatMap(runs -> runs.entrySet().stream())
+                .flatMap(run -> run.getValue().stream()
+                        .filter(hold -> !released.getOrDefault(hold.draw, NumberRanges.EMPTY)
+                                .contains(hold.number))
+                        .map(hold -> Map.entry(run.getKey(), hold)))
+                .distinct()
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(Hold::draw).thenComparingLong(Hold::number)))
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        return new Holds(standing, released);
+    }
+
+    /** Returns the reasons of the holds that were placed on a run, or an empty text. */
+    String reasonFor(RunRecord run) {
+        return placedOn(run).map(Hold::reason).distinct().collect(Collectors.joining("; "));
+    }
+
+    /** Brings a run's own record of its hold up to date. One that was in neither set, as version 0.2.0 placed them, stays. */
+    RunRecord shownOn(RunRecord run, Holds before) {
+        String reason = reasonFor(run);
+        return reason.isEmpty() && before.reasonFor(run).isEmpty() ? run : run.withHold(reason);
+    }
+
+    private Stream<Hold> placedOn(RunRecord run) {
+        return byRun.getOrDefault(run.identity(), List.of()).stream().filter(hold -> !hold.reason.isEmpty());
+    }
+
+    private long lastNumberOf(long draw) {
+        return byRun.values().stream()
+                .flatMap(List::stream)
+                .filter(hold -> hold.draw == draw)
+                .mapToLong(Hold::number)
+                .reduce(releasedByDraw.getOrDefault(draw, NumberRanges.EMPTY).highest(), Math::max);
+    }
+}
