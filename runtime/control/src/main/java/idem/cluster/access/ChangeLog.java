@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Only the records' ids stay in memory. It is thread-safe, and blocks on the disk.
  */
 public final class ChangeLog implements AutoCloseable {
-    static final int PAGE_RECORDS = 5_000;
+    public static final int PAGE_RECORDS = 5_000;
 
     private static final RecordCodec<Change> CODEC = RecordCodec.of(Change.class);
 
@@ -37,16 +37,16 @@ public final class ChangeLog implements AutoCloseable {
     }
 
     /**
-     * Adds the records that are new, and syncs them. What the disk refuses waits in memory for the next call, since a full disk
-     * must not stop anyone from cancelling or deleting a run.
+     * Adds the records that are new, and says whether all that it has are synced. What the disk refuses waits in memory for the
+     * next call.
      */
-    public void keep(List<Change> records) {
+    public boolean keep(List<Change> records) {
         add(records);
         synchronized (writing) {
             // Whoever comes first writes for all who have come since the last sync.
             List<Change> batch = unwritten();
             if (closed || batch.isEmpty()) {
-                return;
+                return batch.isEmpty();
             }
             try {
                 for (Change one : batch) {
@@ -54,8 +54,10 @@ public final class ChangeLog implements AutoCloseable {
                 }
                 file.sync();
                 forgetWritten(batch.size());
+                return true;
             } catch (IOException e) {
                 log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
+                return false;
             }
         }
     }

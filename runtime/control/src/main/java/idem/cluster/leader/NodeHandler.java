@@ -23,13 +23,21 @@ final class NodeHandler {
     private final DrainAudit audit;
     private final CurrentPolicy policy;
     private final LayerLocations layers;
+    private final VoterIndexes voters;
 
-    NodeHandler(Term term, VoterReconfigurer replicas, DrainAudit audit, CurrentPolicy policy, LayerLocations layers) {
+    NodeHandler(
+            Term term,
+            VoterReconfigurer replicas,
+            DrainAudit audit,
+            CurrentPolicy policy,
+            LayerLocations layers,
+            VoterIndexes voters) {
         this.term = term;
         this.replicas = replicas;
         this.audit = audit;
         this.policy = policy;
         this.layers = layers;
+        this.voters = voters;
     }
 
     CompletableFuture<Reply> drain(Address address, boolean draining) {
@@ -75,6 +83,10 @@ final class NodeHandler {
 
     /** A node that is down goes as soon as it has no replica, on the operator's word. A live one goes when nothing depends on it. */
     CompletableFuture<Reply> remove(Address address) {
+        return remove(address, false);
+    }
+
+    private CompletableFuture<Reply> remove(Address address, boolean changesAreCopied) {
         return term.read().thenCompose(ledger -> {
             NodeRecord node = ledger.roster().atOrForgotten(address).orElse(null);
             if (node == null) {
@@ -97,8 +109,20 @@ final class NodeHandler {
             }
             return obstacle(node, ledger)
                     .map(why -> CompletableFuture.<Reply>completedFuture(new Reply.NotYet(why)))
-                    .orElseGet(() -> commit(new Entry.Remove(node.disk())));
+                    .orElseGet(() -> changesAreCopied || !node.isServer()
+                            ? commit(new Entry.Remove(node.disk()))
+                            : copyChangesAndRemove(address));
         });
+    }
+
+    private CompletableFuture<Reply> copyChangesAndRemove(Address address) {
+        return voters.copyChangesOf(address)
+                .thenComposeAsync(
+                        copied -> copied
+                                ? remove(address, true)
+                                : CompletableFuture.completedFuture(
+                                        new Reply.NotYet("too few of the voters have copied its log of changes")),
+                        term.loop());
     }
 
     private Optional<String> obstacle(NodeRecord node, Ledger ledger) {

@@ -1,14 +1,18 @@
 package idem.cluster.leader;
 
+import idem.cluster.access.ChangeIds;
+import idem.cluster.access.ChangeLog;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * Writes to the voters' indexes before a client is answered. A recovery can't tell which of a log's entries were committed, so it takes
@@ -27,15 +31,44 @@ record VoterIndexes(VoterReconfigurer replicas, Calls calls) {
 
     /** Does the same for whatever else a disk keeps apart from the control group. */
     CompletableFuture<Boolean> syncOnMajority(Request request) {
-        return send(request, replicas.addresses().size() / 2 + 1);
+        return send(request, majority());
+    }
+
+    /** Copies a page of a node's log of changes to each voter, and yields whether a majority has synced all of that log by then. */
+    CompletableFuture<Boolean> copyChangesOf(Address node) {
+        return count(voter -> copyChanges(node, voter), majority());
+    }
+
+    private CompletableFuture<Boolean> copyChanges(Address node, Address voter) {
+        return changesOf(voter, ChangeIds.NONE)
+                .thenCompose(own -> changesOf(node, own.held()))
+                .thenCompose(page -> isDone(voter, new Request.KeepChanges(page.records()))
+                        .thenApply(synced -> synced && page.records().size() < ChangeLog.PAGE_RECORDS));
+    }
+
+    private CompletableFuture<Reply.Changes> changesOf(Address node, ChangeIds known) {
+        return calls.send(node, new Request.ReadChanges(known), Timeouts.SLOW_ANSWER)
+                .thenApply(Reply.Changes.class::cast);
+    }
+
+    private int majority() {
+        return replicas.addresses().size() / 2 + 1;
     }
 
     private CompletableFuture<Boolean> send(Request request, int enough) {
+        return count(voter -> isDone(voter, request), enough);
+    }
+
+    private CompletableFuture<Boolean> isDone(Address voter, Request request) {
+        return calls.send(voter, request, Timeouts.ANSWER).thenApply(Reply.Done.class::isInstance);
+    }
+
+    private CompletableFuture<Boolean> count(Function<Address, CompletableFuture<Boolean>> syncOn, int enough) {
         var verdict = new CompletableFuture<Boolean>();
         var synced = new AtomicInteger();
         CompletableFuture<?>[] answers = replicas.addresses().stream()
-                .map(voter -> calls.send(voter, request, Timeouts.ANSWER).thenAccept(reply -> {
-                    if (reply instanceof Reply.Done && synced.incrementAndGet() >= enough) {
+                .map(voter -> syncOn.apply(voter).thenAccept(done -> {
+                    if (done && synced.incrementAndGet() >= enough) {
                         verdict.complete(true);
                     }
                 }))

@@ -205,10 +205,9 @@ public final class ClusterMember implements AutoCloseable {
                     return new Reply.Done();
                 });
             case Request.KeepChanges more ->
-                loop.offload(() -> {
-                    changes.keep(more.records());
-                    return new Reply.Done();
-                });
+                loop.offload(() -> changes.keep(more.records())
+                        ? new Reply.Done()
+                        : new Reply.NotYet("its disk refuses the log of changes"));
             case Request.ReadChanges read ->
                 loop.offload(() -> new Reply.Changes(changes.beyond(read.known()), changes.ids()));
             case Request.SyncRevocation(String serial) ->

@@ -10,6 +10,7 @@ import idem.cluster.input.ChunkCache;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.DurableFiles;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -19,6 +20,7 @@ import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -220,6 +222,18 @@ final class DataFolder implements AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** They may list a run that has been deleted, and no node reads them again. What a disk refuses is left for the next deletion. */
+    void deleteFencedReplicas() {
+        try (DirectoryStream<Path> fenced = Files.newDirectoryStream(root, "fenced-*")) {
+            for (Path folder : fenced) {
+                Folders.delete(folder);
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(DataFolder.class)
+                    .warn("a fenced folder in {} can't be deleted: {}", root, e.toString());
+        }
     }
 
     private void setReplicasAside() throws IOException {

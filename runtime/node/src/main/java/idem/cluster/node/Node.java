@@ -425,6 +425,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void deleted(String runIdentity) {
             logs.delete(runIdentity);
+            data.deleteFencedReplicas();
         }
 
         @Override

@@ -13,9 +13,12 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
+import java.io.File;
+import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -191,6 +194,20 @@ class DeletedRunsTest {
             cluster.awaitSettled(3);
 
             assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("lawsuit");
+        }
+    }
+
+    @Test
+    void theReplicasThatARecoverySetAsideKeepNoDeletedRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String run = recoverWithout(cluster, _ -> {}, _ -> {});
+            File data = cluster.data(cluster.config.founders().getFirst()).toFile();
+            FilenameFilter fenced = (_, name) -> name.startsWith("fenced-");
+            assertThat(data.list(fenced)).isNotEmpty();
+
+            cluster.client.delete(run);
+
+            InProcessCluster.await(() -> Objects.requireNonNull(data.list(fenced)).length == 0);
         }
     }
 
