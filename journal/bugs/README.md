@@ -49,6 +49,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
+- [deleted-data-stays-on-disk](deleted-data-stays-on-disk.md): Parts of a deleted run stay on a disk.
 - [detached-run-hides-what-threw](detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
 - [dismissal-becomes-the-programs-exception](dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
 - [disputed-result-holds-up-every-drain](disputed-result-holds-up-every-drain.md): A result that no recovery could add held up every drain, and all collection, for good.
@@ -67,6 +68,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computes nothing again if a voter's log has it as finished (open).
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
+- [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
 - [forwarded-calls-to-a-halted-object-fill-the-heap](forwarded-calls-to-a-halted-object-fill-the-heap.md): Calls that a front handed on to a halted object filled the heap.
@@ -127,6 +129,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-value-never-arrives](large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
 - [last-result-of-a-restored-run-is-left-out](last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed.
 - [last-seed-runs-nothing](last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
+- [late-retry-reruns-a-deleted-run](late-retry-reruns-a-deleted-run.md): A submission that is sent again very late runs a deleted run again.
 - [latecomer-is-fenced-but-never-joins](latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
 - [leader-whose-log-blocks-stays](leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
@@ -135,6 +138,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
+- [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
 - [log-pages-out-of-order](log-pages-out-of-order.md): A half-written log entry cost the seat if its later page reached the disk first.
 - [lone-founder-rolled-back-simulated](lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](lone-founder-second-history.md): A founder's old disk began a second history.
@@ -189,6 +193,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
+- [old-tombstone-beats-a-hold](old-tombstone-beats-a-hold.md): A tombstone that returns deletes a held run.
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
