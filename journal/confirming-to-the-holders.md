@@ -19,6 +19,6 @@ A holder that is down or can't write is passed over, since results must stay rea
 **Gaps.** A disk is confirmed the batches of which it holds something, so its count of results no longer shows whether it knows more than a restored ledger. It reports those names until the follower has brought them in order (`Extent.outOfTurn`).
 
 **What is left.** If every holder that synced the confirmation is lost or restored, and one that missed it survives, the result is only `unconfirmed` there. That is the loss of a majority of the voters and more, within a second of the save.
-A run's end still reaches the indexes a second late, so a recovery may find all of a run's results and call its end unknown.
+A run's end was [added later](bugs/saved-result-comes-back-unconfirmed.md).
 
 **Cost.** A client sees a result one round trip and one sync later. A holder's index names a result three times in place of twice.

@@ -8,7 +8,7 @@
 
 **Fix.** The end goes only with the last confirmed result, or after it, so a running run runs until its record is whole, even if the recovery is interrupted. A client also refuses an end that the ledger has added to by the time it asks about the disks.
 
-What is left: between two slices, `status` lists a run that the ledger had forgotten as failed, beside the warning that a disk knows more of it. Its results and its end are refused meanwhile.
+A run that the ledger had forgotten [was mended later](status-says-failed-during-a-recovery.md).
 
 **Test.** `TrueRecoveryTest.aRunThatGetsThousandsOfResultsAndItsEndIsNeverSeenToHaveFailed` and `anEndThatARecoveryHasSinceAddedToIsDoubted`. Both fail without the fix.
 

@@ -7,7 +7,7 @@
 **Cause.** It fetched the outcome before it printed anything.
 
 **Fix.** It prints the rest, with a warning. `results` and the dashboard carry on without any blob that is gone, and not only one
-that has no holder on record. The report of a recovery still says nothing of a lost receipt.
+that has no holder on record. The report of a recovery [names it too](recovery-report-omits-a-lost-receipt.md).
 
 **Test.** `RunsInTroubleTest.aRunWhoseReceiptIsLostIsStillShown`.
 

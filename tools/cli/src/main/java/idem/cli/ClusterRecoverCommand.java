@@ -109,7 +109,8 @@ final class ClusterRecoverCommand extends Subcommand {
         Optional<ObjectStore> archive = cluster.archive();
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
-        Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        Recovery.Report done =
+                recovery.carryOut(Math.max(submitted.lastNumber(), ClusterConfig.lastRunIn(cluster.folder())));
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
         archive.ifPresent(store -> tell(new ArchiveWitness(store, config), status));
@@ -130,6 +131,9 @@ final class ClusterRecoverCommand extends Subcommand {
         note(
                 () -> ClusterConfig.enter(cluster.folder(), status.generation()),
                 "add the line era=" + status.generation() + " to its cluster.properties");
+        note(
+                () -> ClusterConfig.noteLastRun(cluster.folder(), status.lastRun()),
+                "add the line last-run=" + status.lastRun() + " to its cluster.properties");
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())

@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Nodes' data folders on this machine, read with no cluster up. */
@@ -39,16 +42,24 @@ final class DataFolders {
     List<FoundRun> runs(PrintWriter err) throws IOException {
         DiskInventory findings = new DiskInventory();
         List<IOException> failures = new ArrayList<>();
+        Map<Integer, Path> byCluster = new LinkedHashMap<>();
         for (int disk = 0; disk < disks.size(); disk++) {
             try {
                 DiskContents contents = disks.get(disk).contents();
                 contents.unreadable()
                         .forEach(what ->
                                 err.println("warning: could not read all of " + what + ", so it may know of more"));
+                Path root = disks.get(disk).root();
+                disks.get(disk).cluster().ifPresent(cluster -> byCluster.putIfAbsent(cluster, root));
                 findings.add(disk, contents);
             } catch (IOException e) {
                 failures.add(e);
             }
+        }
+        if (byCluster.size() > 1) {
+            throw CommandException.badUsage(
+                    byCluster.values().stream().map(Path::toString).collect(Collectors.joining(" and "))
+                            + " belong to different clusters; name the folders of one at a time");
         }
         if (failures.size() == disks.size()) {
             throw failures.getFirst();

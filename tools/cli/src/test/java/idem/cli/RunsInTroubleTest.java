@@ -125,6 +125,8 @@ class RunsInTroubleTest {
         assertThat(status.err()).contains("the receipt of run 1 can't be had");
         assertThat(succeed("results", "--out", folder.resolve("out")).err()).contains("the manifest lacks it");
         assertThat(folder.resolve("out/hello.txt")).exists();
+        assertThat(succeed("cluster", "recover", "--dry-run").out())
+                .contains("! its receipt is on none of these disks");
     }
 
     @Test

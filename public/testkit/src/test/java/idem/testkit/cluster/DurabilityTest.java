@@ -211,7 +211,7 @@ class DurabilityTest {
                 .listing()
                 .withBlobs(blob -> blob.sha256().equals(gone) ? new BlobRef(gone, blob.size(), List.of()) : blob);
 
-        var restored = scene.simulation.client.ask(new Request.Restore(found, inTheBackup), Reply.Done.class);
+        var restored = scene.simulation.client.ask(new Request.Restore(found, inTheBackup, false), Reply.Done.class);
         scene.await("the recovery", 10, restored::isDone);
         scene.pass(60);
 

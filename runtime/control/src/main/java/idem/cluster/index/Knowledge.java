@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one disk knows of one run. It is thread-safe. */
 final class Knowledge {
@@ -21,6 +22,7 @@ final class Knowledge {
     /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
     private final Set<String> outOfTurn = new HashSet<>();
 
+    private RunListing.@Nullable Stop lastStop;
     private long number;
     private Lifecycle lifecycle = Lifecycle.NONE;
     private int resultsAtStop = Integer.MAX_VALUE;
@@ -43,6 +45,7 @@ final class Knowledge {
                 .forEach(result -> unconfirmedByName.put(result.name(), result));
         RunListing.Stop stop = listing.stop();
         if (stop != null && stop.isConfirmed()) {
+            lastStop = stop;
             resultsAtStop =
                     resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
         }
@@ -60,6 +63,15 @@ final class Knowledge {
     /** Says whether its end is known, with every result up to it. */
     synchronized boolean hasEnd() {
         return results.size() >= resultsAtStop;
+    }
+
+    /** Says whether a listing has only an end that is known already, as every new leader sends again. */
+    synchronized boolean isRepeatedEnd(RunListing listing) {
+        return lastStop != null
+                && lastStop.equals(listing.stop())
+                && listing.results().isEmpty()
+                && listing.number() <= number
+                && lifecycle.equals(listing.lifecycle());
     }
 
     synchronized Lifecycle lifecycle() {

@@ -96,7 +96,8 @@ final class RecordFile implements RecordLog {
         }
         long notedBefore = synced.get();
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
-            // Another process may be replacing the file, and only one of these notes need be of the one that was opened.
+            // Another process may be replacing the file, and only one of these notes need be of the one that was
+            // opened.
             long least = Math.min(notedBefore, synced.get());
             byte[] bytes = new byte[Math.toIntExact(file.size())];
             return recordsIn(bytes, least, !fill(bytes, 0, bytes.length, file));

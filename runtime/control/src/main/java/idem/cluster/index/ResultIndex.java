@@ -170,7 +170,15 @@ public final class ResultIndex implements ResultNames {
 
     /** Keeps, durably, what something other than the leader says of some runs. */
     public void keep(List<RunListing> runs) throws IOException {
-        add(runs.stream().map(ResultIndex::aside).toList());
+        for (RunListing run : runs) {
+            if (!knowledge.getOrDefault(run.identity(), new Knowledge()).isRepeatedEnd(run)) {
+                append(aside(run));
+            }
+        }
+        // Another thread may have written such an end, and not yet synced it.
+        if (!runs.isEmpty()) {
+            file.sync();
+        }
     }
 
     /**

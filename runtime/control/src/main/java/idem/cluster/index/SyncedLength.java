@@ -66,7 +66,8 @@ final class SyncedLength {
     }
 
     private void write(long length) throws IOException {
-        byte[] sealed = SealedFile.seal(ByteBuffer.allocate(Long.BYTES).putLong(length).array());
+        byte[] sealed =
+                SealedFile.seal(ByteBuffer.allocate(Long.BYTES).putLong(length).array());
         Files.write(note, sealed, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 }

@@ -2,12 +2,14 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.store.BlobTable;
 import idem.cluster.store.ReplicationPolicy;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,18 +26,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyCensus {
     /** @param unreachable the hashes of the blobs that have no sound copy on a live node */
-    record Count(CopyStatus status, Set<String> unreachable) {
-        List<String> unreachableResults(RunRecord run) {
-            return namesAmong(unreachable, run);
-        }
-    }
+    record Count(CopyStatus status, Set<String> unreachable) {}
+
+    private record Surveys(Map<String, Set<Integer>> lacking, Set<Integer> nodes) {}
 
     private record Basis(long version, ReplicationPolicy policy, Map<String, Set<Integer>> lacking) {}
 
     private final Term term;
     private final CurrentPolicy policy;
     private final BlobTracker blobs;
-    private volatile Map<String, Set<Integer>> lacking = Map.of();
+    private volatile Surveys surveys = new Surveys(Map.of(), Set.of());
     private @Nullable Basis basis;
     private CompletableFuture<Count> latest = new CompletableFuture<>();
 
@@ -46,13 +46,47 @@ final class CopyCensus {
     }
 
     /** See {@link idem.cluster.store.BlobCatalogue#lacking}. May be called from any thread. */
-    void lacking(Map<String, Set<Integer>> holdersByHash) {
-        lacking = holdersByHash;
+    void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes) {
+        surveys = new Surveys(holdersByHash, surveyedNodes);
+    }
+
+    /** Names the results that have no sound copy on a live node. It asks the holders wherever no survey vouches for one. */
+    CompletableFuture<List<String>> unreachableResults(Ledger ledger, RunRecord run, ReplicationCheck holders) {
+        return term.loop()
+                .offload(() -> unvouchedChunks(ledger, run))
+                .thenComposeAsync(holders::withoutACopy, term.loop())
+                .thenCompose(hashes -> term.loop().offload(() -> namesAmong(hashes, run)));
+    }
+
+    /** Gives each only those of its holders that have not been surveyed. */
+    private List<BlobRef> unvouchedChunks(Ledger ledger, RunRecord run) {
+        Surveys now = surveys;
+        BlobTable table = blobs.of(ledger);
+        Set<Integer> surveyed = ledger.roster().disks().stream()
+                .filter(node -> node.isLive() && now.nodes.contains(node.node()))
+                .map(NodeRecord::disk)
+                .collect(Collectors.toSet());
+        List<BlobRef> unvouched = new ArrayList<>();
+        run.state().results().stream()
+                .flatMap(result -> result.chunks().stream())
+                .forEach(chunk -> {
+                    List<Integer> holders = table.holdersOf(chunk.sha256());
+                    Set<Integer> without = now.lacking.getOrDefault(chunk.sha256(), Set.of());
+                    if (holders.stream().filter(surveyed::contains).allMatch(without::contains)) {
+                        unvouched.add(new BlobRef(
+                                chunk.sha256(),
+                                chunk.size(),
+                                holders.stream()
+                                        .filter(disk -> !surveyed.contains(disk))
+                                        .toList()));
+                    }
+                });
+        return unvouched;
     }
 
     /** Must be called on the control thread, and completes there. */
     CompletableFuture<Count> count(Ledger ledger) {
-        Basis now = new Basis(ledger.version(), policy.of(ledger.roster()), lacking);
+        Basis now = new Basis(ledger.version(), policy.of(ledger.roster()), surveys.lacking);
         if (!now.equals(basis) || latest.isCompletedExceptionally()) {
             basis = now;
             latest = term.loop().offload(() -> count(ledger, now));

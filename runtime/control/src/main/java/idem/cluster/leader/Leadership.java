@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ public final class Leadership implements BlobCatalogue {
     private final RunQueue queue;
     private final RunRewirer rewirer;
     private final MissingTwins missingTwins;
+    private final OldOutcomeReader oldOutcomes;
     private final RunHandler runs;
     private final DeletionHandler deletions;
     private final AccessHandler access;
@@ -96,8 +98,9 @@ public final class Leadership implements BlobCatalogue {
         this.policy = new CurrentPolicy(term, calls.generation().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
         this.moves = new MoveBatcher(term);
-        this.confirmations = new SaveConfirmer(term, holders, policy);
+
         this.replicas = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
+        this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, replicas, membership::publish);
@@ -109,6 +112,7 @@ public final class Leadership implements BlobCatalogue {
         var buildCalls = new BuildCalls(term, calls);
         this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
         this.missingTwins = new MissingTwins(term, buildCalls, replicationCheck);
+        this.oldOutcomes = new OldOutcomeReader(term, ports);
         var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
                 term,
@@ -151,6 +155,7 @@ public final class Leadership implements BlobCatalogue {
         confirmations.tick(ledger);
         if (!recovery.isUnderWay()) {
             queue.tick(ledger);
+            oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
             missingTwins.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis());
@@ -199,7 +204,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Remove remove -> nodes.remove(remove.node());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
-            case Request.Restore restore -> recovery.commit(new Entry.Restore(restore.run(), restore.start()));
+            case Request.Restore restore ->
+                recovery.commit(new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows()));
             case Request.Listing listing -> recovery.list(listing);
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();
@@ -282,8 +288,8 @@ public final class Leadership implements BlobCatalogue {
     }
 
     @Override
-    public void lacking(Map<String, Set<Integer>> holdersByHash) {
-        census.lacking(holdersByHash);
+    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes) {
+        census.lacking(holdersByHash, surveyedNodes);
     }
 
     @Override
@@ -326,9 +332,10 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {
-        return census.count(ledger)
-                .thenApply(count -> new Reply.Unreachable(
-                        ledger.run(run).map(count::unreachableResults).orElse(List.of())));
+        return ledger.run(run)
+                .map(known -> census.unreachableResults(ledger, known, replicationCheck))
+                .orElseGet(() -> CompletableFuture.completedFuture(List.of()))
+                .thenApply(Reply.Unreachable::new);
     }
 
     /** The replicas are those of the moment at which the copies are counted, or a new voter might seem to have its share. */
@@ -343,6 +350,8 @@ public final class Leadership implements BlobCatalogue {
 
     private Reply status(Ledger ledger, List<Address> voters, boolean groupIsWhole, CopyStatus copies) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
+        // A run counts as forgotten until a recovery has added all of it, since a part would seem to have failed.
+        Predicate<RunRecord> isKnown = run -> !(run.isArriving() && lacking.containsKey(run.identity()));
         return new Reply.Status(new ClusterStatus(
                 ledger.generation(),
                 term.leader(),
@@ -350,14 +359,19 @@ public final class Leadership implements BlobCatalogue {
                 voters,
                 groupIsWhole,
                 copies,
-                ledger.runs().stream().map(run -> runs.status(run, ledger)).toList(),
+                ledger.runs().stream()
+                        .filter(isKnown)
+                        .map(run -> runs.status(run, ledger))
+                        .toList(),
                 ledger.lastRun(),
                 lacking.keySet().stream()
-                        .filter(run -> ledger.runWithIdentity(run).isEmpty())
+                        .filter(run ->
+                                ledger.runWithIdentity(run).filter(isKnown).isEmpty())
                         .map(run -> new ClusterStatus.Forgotten(Objects.requireNonNull(lacking.get(run)), run))
                         .toList(),
                 lacking.keySet().stream()
-                        .filter(run -> ledger.runWithIdentity(run).isPresent())
+                        .filter(run ->
+                                ledger.runWithIdentity(run).filter(isKnown).isPresent())
                         .toList(),
                 ledger.deletions().tombstones().numbers(),
                 ledger.deletions().rule().keepMs(),

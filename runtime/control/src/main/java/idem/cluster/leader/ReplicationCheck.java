@@ -1,24 +1,28 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.store.BlobCatalogue;
-import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.TooFewCopiesException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Lets the ledger name only what is there now. A blob may have been stored long ago, as while there was no leader, and
@@ -66,7 +70,7 @@ final class ReplicationCheck {
         namings.add(naming);
         blobs.forEach(blob -> givenUpNs.remove(blob.sha256()));
         long begunNs = term.loop().nanoTime();
-        return new Inquiry(blobs, named)
+        return new Inquiry(blobs, named, this::isQuorum)
                 .ask()
                 .thenCompose(_ -> {
                     naming.proposedAt = term.ledger().version();
@@ -74,8 +78,27 @@ final class ReplicationCheck {
                 })
                 .thenCompose(ledger -> term.loop().nanoTime() - begunNs < STALE_NS
                         ? CompletableFuture.completedFuture(ledger)
-                        : new Inquiry(blobs, named).ask().thenApply(_ -> ledger))
+                        : new Inquiry(blobs, named, this::isQuorum).ask().thenApply(_ -> ledger))
                 .whenCompleteAsync((_, _) -> namings.remove(naming), term.loop());
+    }
+
+    /** Yields the hashes of those of the ledger's blobs that none of the given holders says it has. */
+    CompletableFuture<Set<String>> withoutACopy(List<BlobRef> blobs) {
+        Set<String> hashes = new HashSet<>();
+        CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
+        for (List<BlobRef> page : blobs.stream()
+                .gather(Gatherers.windowFixed(IndexUpdate.MOST_RESULTS))
+                .toList()) {
+            asked = asked.thenComposeAsync(
+                    _ -> new Inquiry(page, Set.of(), _ -> disks -> !disks.isEmpty())
+                            .look()
+                            .exceptionally(failure -> {
+                                TooFewCopiesException.blobsOf(failure).forEach(blob -> hashes.add(blob.sha256()));
+                                return null;
+                            }),
+                    term.loop());
+        }
+        return asked.thenApply(_ -> hashes);
     }
 
     /** Says whether an entry is on its way whose copies were counted before the ledger had reached a version. */
@@ -103,6 +126,10 @@ final class ReplicationCheck {
                 Set.copyOf(givenUpNs.keySet()));
     }
 
+    private Predicate<List<Integer>> isQuorum(Roster roster) {
+        return policy.of(roster).quorum()::isMetBy;
+    }
+
     private static final class Naming {
         final List<BlobRef> blobs;
         long proposedAt = Long.MAX_VALUE;
@@ -116,11 +143,16 @@ final class ReplicationCheck {
     private final class Inquiry {
         private final List<BlobRef> blobs;
         private final Set<BlobRef> named;
+
+        /** Says which disks are enough. */
+        private final Function<Roster, Predicate<List<Integer>>> rule;
+
         private final Map<String, List<NodeRecord>> witnesses = new HashMap<>();
         private final CompletableFuture<Void> verdict = new CompletableFuture<>();
         private int awaited;
 
-        Inquiry(List<BlobRef> blobs, Set<BlobRef> named) {
+        Inquiry(List<BlobRef> blobs, Set<BlobRef> named, Function<Roster, Predicate<List<Integer>>> rule) {
+            this.rule = rule;
             this.named = named;
             this.blobs = blobs;
         }
@@ -138,6 +170,12 @@ final class ReplicationCheck {
                             .map(term.ledger()::locate)
                             .toList(),
                     EVER);
+            judge();
+            return verdict;
+        }
+
+        CompletableFuture<Void> look() {
+            ask(blobs, Holders.ONLY_LOOK);
             judge();
             return verdict;
         }
@@ -166,9 +204,9 @@ final class ReplicationCheck {
 
         private void judge() {
             Roster roster = term.ledger().roster();
-            CopyRule quorum = policy.of(roster).quorum();
+            Predicate<List<Integer>> areEnough = rule.apply(roster);
             List<BlobRef> lacking = blobs.stream()
-                    .filter(blob -> !quorum.isMetBy(disksWith(blob, roster)))
+                    .filter(blob -> !areEnough.test(disksWith(blob, roster)))
                     .toList();
             if (lacking.isEmpty()) {
                 verdict.complete(null);

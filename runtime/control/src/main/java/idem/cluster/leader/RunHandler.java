@@ -152,7 +152,9 @@ final class RunHandler {
 
     CompletableFuture<Reply> cancel(long run) {
         return term.commit(new Entry.Advance(run, new RunCommand.Cancel()))
-                .thenApply(ledger -> ledger.run(run).isPresent() ? new Reply.Done() : noSuchRun(run));
+                .thenCompose(ledger -> ledger.run(run)
+                        .map(stopped -> confirmations.of(stopped).<Reply>thenApply(_ -> new Reply.Done()))
+                        .orElseGet(() -> CompletableFuture.completedFuture(noSuchRun(run))));
     }
 
     CompletableFuture<Reply> watch(Request.Watch watch) {

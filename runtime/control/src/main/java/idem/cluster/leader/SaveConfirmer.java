@@ -3,10 +3,15 @@ package idem.cluster.leader;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Tombstones;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.store.Holders;
 import idem.cluster.store.ReplicationPolicy;
+import idem.cluster.time.Timeouts;
 import idem.engine.run.SavedResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,11 +23,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the holders of results sync the fact that the ledger has recorded them, before any client is told so. A recovery then
  * finds that fact beside the bytes, even if every voter has gone back to a backup, and need add nothing that may only have been
- * stored.
+ * stored. The voters are told of every result too, and both they and the holders of the last results of how the run has ended.
  *
  * <p>It acts only when a client asks, and a new leader starts each run from its beginning. A disk that knows already writes
  * nothing. A holder that is down or can't write is passed over, since reads must go on. Only the control thread may call it.
@@ -34,6 +40,8 @@ final class SaveConfirmer {
     private final Term term;
     private final Holders holders;
     private final CurrentPolicy policy;
+    private final VoterReconfigurer replicas;
+    private final Calls calls;
     private final Map<Long, Tally> byRun = new HashMap<>();
 
     /** The runs that have been running in this term, until they have stopped and all their results are confirmed. */
@@ -43,15 +51,18 @@ final class SaveConfirmer {
 
     private Tombstones deleted = Tombstones.NONE;
 
-    private record Waiter(int results, CompletableFuture<Void> confirmed) {}
+    private record Waiter(int results, boolean end, CompletableFuture<Void> confirmed) {}
 
     private static final class Tally {
         final List<Waiter> waiters = new ArrayList<>();
         int confirmed;
+        boolean endIsConfirmed;
         boolean sending;
     }
 
-    SaveConfirmer(Term term, Holders holders, CurrentPolicy policy) {
+    SaveConfirmer(Term term, Holders holders, CurrentPolicy policy, VoterReconfigurer replicas, Calls calls) {
+        this.replicas = replicas;
+        this.calls = calls;
         this.term = term;
         this.holders = holders;
         this.policy = policy;
@@ -67,10 +78,10 @@ final class SaveConfirmer {
         }
     }
 
-    /** Completes on the control thread, once a client may be told of all the results in this record. */
+    /** Completes on the control thread, once a client may be told of all the results in this record, and of its end. */
     CompletableFuture<Void> of(RunRecord run) {
         Tally tally = byRun.computeIfAbsent(run.id(), _ -> new Tally());
-        var waiter = new Waiter(run.state().results().size(), new CompletableFuture<>());
+        var waiter = new Waiter(run.state().results().size(), hasEnd(run), new CompletableFuture<>());
         tally.waiters.add(waiter);
         advance(run.id(), tally);
         return waiter.confirmed;
@@ -88,18 +99,23 @@ final class SaveConfirmer {
         Ledger ledger = term.ledger();
         RunRecord run = ledger.run(id).orElse(null);
         List<Waiter> served = tally.waiters.stream()
-                .filter(waiter -> run == null || waiter.results <= tally.confirmed)
+                .filter(waiter -> run == null
+                        || (waiter.results <= tally.confirmed && (!waiter.end || tally.endIsConfirmed || !hasEnd(run))))
                 .toList();
         tally.waiters.removeAll(served);
         if (run != null && !tally.waiters.isEmpty() && !tally.sending) {
             int wanted = Math.max(run.state().results().size(), tally.waiters.getLast().results);
             int end = Math.min(wanted, tally.confirmed + IndexUpdate.MOST_RESULTS);
+            boolean isLast = end == wanted && hasEnd(run);
+            // An end is of use to a disk only with all the names, and one that does not vote may lack the latest.
+            int first = isLast ? Math.max(0, end - IndexUpdate.MOST_RESULTS) : tally.confirmed;
             tally.sending = true;
-            var _ = new Round(ledger, run, tally.confirmed, end)
+            var _ = new Round(ledger, run, first, end, isLast)
                     .ended.thenRunAsync(
                             () -> {
                                 tally.sending = false;
                                 tally.confirmed = end;
+                                tally.endIsConfirmed = isLast;
                                 advance(id, tally);
                             },
                             term.loop());
@@ -107,7 +123,11 @@ final class SaveConfirmer {
         served.forEach(waiter -> waiter.confirmed.complete(null));
     }
 
-    /** Tells every live holder of any of some results about them all. */
+    private static boolean hasEnd(RunRecord run) {
+        return !run.isRunning() && !run.cutShort();
+    }
+
+    /** Tells the voters, and every live holder of any of some results, about them all. */
     private final class Round {
         final CompletableFuture<Void> ended = new CompletableFuture<>();
         private final Set<List<Integer>> holderLists;
@@ -115,7 +135,7 @@ final class SaveConfirmer {
         private final Set<Integer> synced = new HashSet<>();
         private boolean inGrace;
 
-        Round(Ledger ledger, RunRecord run, int first, int end) {
+        Round(Ledger ledger, RunRecord run, int first, int end, boolean withEnd) {
             List<SavedResult> all = run.state().results();
             List<SavedResult> results = all.subList(Math.min(first, all.size()), Math.min(end, all.size())).stream()
                     .filter(result -> !run.unconfirmed().contains(result.name()))
@@ -124,19 +144,25 @@ final class SaveConfirmer {
                     .flatMap(result -> result.chunks().stream())
                     .map(chunk -> ledger.locate(chunk).holders())
                     .collect(Collectors.toCollection(LinkedHashSet::new));
+            holderLists.add(ledger.roster().disks().stream()
+                    .filter(node -> node.isLive() && replicas.addresses().contains(node.address()))
+                    .map(NodeRecord::disk)
+                    .toList());
+            RunListing stop = withEnd ? run.listing().withResults(List.of(), List.of()) : null;
             ReplicationPolicy now = policy.of(ledger.roster());
             holderLists.stream()
                     .flatMap(List::stream)
                     .distinct()
                     .filter(now::isLive)
-                    .forEach(disk -> tell(ledger.roster().disk(disk).orElseThrow(), run, results));
+                    .forEach(disk -> tell(ledger.roster().disk(disk).orElseThrow(), run, results, stop));
             rounds.add(this);
             judge();
         }
 
-        private void tell(NodeRecord node, RunRecord run, List<SavedResult> results) {
+        private void tell(NodeRecord node, RunRecord run, List<SavedResult> results, @Nullable RunListing stop) {
             awaited.add(node.disk());
             var _ = holders.confirm(node.asDisk(), run.id(), run.identity(), run.serial(), results)
+                    .thenCombine(tellEnd(node, stop), Boolean::logicalAnd)
                     .thenAcceptAsync(
                             done -> {
                                 awaited.remove(node.disk());
@@ -146,6 +172,16 @@ final class SaveConfirmer {
                                 judge();
                             },
                             term.loop());
+        }
+
+        private CompletableFuture<Boolean> tellEnd(NodeRecord node, @Nullable RunListing stop) {
+            return stop == null
+                    ? CompletableFuture.completedFuture(true)
+                    : calls.send(
+                                    node.address(),
+                                    new Request.SyncIndex(List.of(stop), Tombstones.NONE),
+                                    Timeouts.SLOW_ANSWER)
+                            .handle((reply, _) -> reply instanceof Reply.Done);
         }
 
         private void judge() {

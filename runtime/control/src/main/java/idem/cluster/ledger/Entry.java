@@ -74,14 +74,17 @@ public sealed interface Entry {
      *
      * @param queued what logs of format 7 have in place of a {@code start}: the state of a run that waited for its first turn
      * @param start given if the run is to wait in the queue again, or if what has no holder in {@code run} is to be computed again
+     * @param moreFollows whether later entries bring more of its confirmed results
      */
     @Tag(10)
     record Restore(
             @Tag(1) RunListing run,
             @Tag(2) @Nullable RunState queued,
-            @Tag(3) @Nullable RunStart start) implements Entry {
+            @Tag(3) @Nullable RunStart start,
+            @Tag(4) boolean moreFollows)
+            implements Entry {
         public Restore(RunListing run, @Nullable RunStart start) {
-            this(run, null, start);
+            this(run, null, start, false);
         }
 
         public Restore(RunListing run) {

@@ -77,7 +77,7 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
-            case Entry.Restore restore -> restore(restore.run(), restore.startInAnyFormat());
+            case Entry.Restore restore -> restore(restore);
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,
@@ -297,6 +297,17 @@ public record Ledger(
                         || deletions.recent().contains(submit.identity())
                 ? with(roster)
                 : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
+    }
+
+    private Ledger restore(Entry.Restore entry) {
+        String identity = entry.run().identity();
+        boolean arriving = entry.moreFollows()
+                && runWithIdentity(identity).map(RunRecord::isArriving).orElse(true);
+        Ledger next = restore(entry.run(), entry.startInAnyFormat());
+        return next.runWithIdentity(identity)
+                .filter(run -> arriving && run.cutShort())
+                .map(run -> next.holding(run.arriving()))
+                .orElse(next);
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */

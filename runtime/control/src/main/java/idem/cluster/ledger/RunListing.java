@@ -93,7 +93,10 @@ public record RunListing(
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(Stop::results)
                         .thenComparing(Stop::isConfirmed)
-                        .thenComparing(one -> one.phase() == Phase.FINISHED))
+                        .thenComparing(one -> one.phase() == Phase.FINISHED)
+                        // Early builds left the trouble of a run that had finished out of its end.
+                        .thenComparing(one ->
+                                one.phase() == Phase.FINISHED && !one.why().isEmpty()))
                 .orElse(null);
         // A twin stores what it publishes, but has no results.
         boolean isTwin = parts.stream()

@@ -42,6 +42,10 @@ public record RunRecord(
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
+    /** Stored records are known by this error, so it never changes. */
+    private static final String ARRIVING =
+            "a recovery has added only a part of this run; run `idem cluster recover` again";
+
     public RunRecord {
         ticket = Objects.requireNonNullElse(ticket, QueueTicket.ALONE);
         lifecycle = Objects.requireNonNullElse(lifecycle, Lifecycle.NONE);
@@ -114,6 +118,15 @@ public record RunRecord(
     /** Says whether it may save only what a twin agrees with. A repeat is held to the hashes on which the two have agreed. */
     public boolean needsTwin() {
         return origin.checks().confirm() && !isRepeat();
+    }
+
+    /** Says whether the ledger had forgotten it, and a recovery has yet to add the rest. */
+    public boolean isArriving() {
+        return cutShort && state.error().equals(ARRIVING);
+    }
+
+    RunRecord arriving() {
+        return with(RunState.stopped(Phase.FAILED, state.results(), null, ARRIVING));
     }
 
     public RunSerial serial() {

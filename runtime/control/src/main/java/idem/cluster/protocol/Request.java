@@ -266,9 +266,9 @@ public sealed interface Request {
     record SkipRuns(long lastRun) implements ForLeader {}
 
     /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
-    record Restore(RunListing run, @Nullable RunStart start) implements ForLeader {
+    record Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) implements ForLeader {
         public Restore(RunListing run) {
-            this(run, null);
+            this(run, null, false);
         }
     }
 

@@ -16,6 +16,7 @@ import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -271,10 +272,14 @@ public final class Recovery implements AutoCloseable {
     private void restore(List<Address> nodes, RunListing run, @Nullable RunStart start)
             throws IOException, InterruptedException {
         int results = run.results().size();
+        // A disk may know that a run has finished, and not all its results. A restored run then computes the rest.
+        boolean mayGoOn = run.stop() != null
+                && run.stop().phase() == Phase.FINISHED
+                && run.wholeStop().isEmpty();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            commit(nodes, new Request.Restore(early ? slice.withoutStop() : slice, start));
+            commit(nodes, new Request.Restore(early || mayGoOn ? slice.withoutStop() : slice, start, early));
         }
     }
 

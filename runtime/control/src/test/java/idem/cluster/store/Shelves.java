@@ -248,7 +248,7 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     }
 
     @Override
-    public void lacking(Map<String, Set<Integer>> holdersByHash) {}
+    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes) {}
 
     @Override
     public boolean isRetired(int disk) {

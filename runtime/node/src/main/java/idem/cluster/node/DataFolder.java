@@ -25,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -106,6 +107,13 @@ final class DataFolder implements AutoCloseable {
         if (found.isPresent() && found.get().cluster() != cluster) {
             throw ofAnotherCluster(root);
         }
+    }
+
+    /** Returns {@link Identity#cluster} for such a folder, unless that is lost. It changes nothing. */
+    static OptionalInt clusterOf(Path root) {
+        return MirroredFile.read(root.resolve("identity")).map(IDENTITIES::decode).stream()
+                .mapToInt(Identity::cluster)
+                .findAny();
     }
 
     static IOException ofAnotherCluster(Path root) {

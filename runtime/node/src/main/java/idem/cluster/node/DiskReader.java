@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -25,6 +26,11 @@ public record DiskReader(Path root) {
     public boolean isDataFolder() {
         return Stream.of(DataFolder.indexIn(root), DataFolder.controlIn(root), DataFolder.blobsIn(root))
                 .anyMatch(Files::exists);
+    }
+
+    /** Returns a hash of the id of the folder's cluster, unless that is lost. */
+    public OptionalInt cluster() throws IOException {
+        return FolderFormat.of(root) < Importer.TAGGED ? Importer.read(root).cluster() : DataFolder.clusterOf(root);
     }
 
     public DiskContents contents() throws IOException {

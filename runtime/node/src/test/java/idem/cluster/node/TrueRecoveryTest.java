@@ -106,6 +106,21 @@ class TrueRecoveryTest {
     }
 
     @Test
+    void norIsOneThatTheClusterHadForgotten() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            var stop = new RunListing.Stop(Phase.FINISHED, null, "", 10_000);
+            startDiskThatKnows(cluster, new RunListing(7, "forgotten", null, stop, later(10_000, LOST), List.of()));
+            cluster.awaitStatus(status -> !status.forgotten().isEmpty());
+            var firstSight = CompletableFuture.supplyAsync(
+                    () -> cluster.awaitStatus(status -> !status.runs().isEmpty()), Thread.ofVirtual()::start);
+
+            recover(cluster);
+
+            assertThat(firstSight.get().runs()).extracting(RunStatus::phase).containsExactly(Phase.FINISHED);
+        }
+    }
+
+    @Test
     void anEndThatARecoveryHasSinceAddedToIsDoubted() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             var stop = new RunListing.Stop(Phase.FINISHED, null, "", 2);
@@ -179,12 +194,15 @@ class TrueRecoveryTest {
         List<SavedResult> results = new ArrayList<>(cluster.client.results(run));
         results.addAll(later(more, content));
         var finished = new RunListing.Stop(Phase.FINISHED, null, "", results.size());
+        startDiskThatKnows(cluster, new RunListing(run, identity, null, finished, results, List.of()));
+        cluster.awaitStatus(status -> status.behind().equals(List.of(identity)));
+    }
+
+    private static void startDiskThatKnows(InProcessCluster cluster, RunListing run) throws IOException {
         Address survivor = cluster.newAddress();
         Node.format(cluster.config, survivor, cluster.data(survivor));
-        new ResultIndex(DataFolder.indexIn(cluster.data(survivor)))
-                .keep(List.of(new RunListing(run, identity, null, finished, results, List.of())));
+        new ResultIndex(DataFolder.indexIn(cluster.data(survivor))).keep(List.of(run));
         cluster.start(List.of(survivor));
-        cluster.awaitStatus(status -> status.behind().equals(List.of(identity)));
     }
 
     private static List<SavedResult> later(int count, BlobRef content) {

@@ -56,8 +56,12 @@ public interface BlobCatalogue {
     /** Hears the hashes of a disk's durable copies, sound or not, as it has listed them since {@code begunNs}. */
     void surveyed(int disk, long begunNs, Set<String> held);
 
-    /** Hears, for each wanted blob that has any, the holders on record that a survey found without a sound copy. */
-    void lacking(Map<String, Set<Integer>> holdersByHash);
+    /**
+     * Hears, for each wanted blob that has any, the holders on record that a survey found without a sound copy.
+     *
+     * @param surveyedNodes those of whose disks that is known. Any other may have come back with less than it had.
+     */
+    void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes);
 
     /** Hears which disks have further copies of checkpoints' layers, which {@link DiskDirectory#holdersOf} then reports. */
     void layerCopies(Map<String, List<Integer>> disksByHash);

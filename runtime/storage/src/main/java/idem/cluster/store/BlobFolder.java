@@ -211,6 +211,9 @@ public final class BlobFolder implements Volume {
     @Override
     public boolean hold(String sha256, int size, long readWithinMs) throws IOException {
         Copy copy = new Copy(sha256, new RetentionClass.Durable());
+        if (readWithinMs == Holders.ONLY_LOOK.toMillis()) {
+            return Files.isRegularFile(pathOf(copy)) && pathOf(copy).toFile().length() == size;
+        }
         synchronized (this) {
             // A stamp that stayed the same would still match a survey that was made in this millisecond.
             if (writtenMs.computeIfPresent(sha256, (_, oldMs) -> Math.max(oldMs + 1, nowMs())) == null) {

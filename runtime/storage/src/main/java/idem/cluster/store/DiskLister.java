@@ -31,9 +31,10 @@ final class DiskLister {
     /**
      * All that one disk held.
      *
+     * @param node the process that had the disk when it began
      * @param wantedBefore the blobs that were wanted when it began
      */
-    record Survey(Disk disk, long begunNs, BlobTable wantedBefore, List<BlobAnswer.Stock> pages) {}
+    record Survey(Disk disk, int node, long begunNs, BlobTable wantedBefore, List<BlobAnswer.Stock> pages) {}
 
     private final Disks disks;
     private final Operation<?> life;
@@ -72,7 +73,8 @@ final class DiskLister {
         long quietNs = QUIET_REST_NS_PER_BLOB * wanted.hashes().size();
         due.forEach(disk -> quietUntilNs.put(disk.id(), nowNs + quietNs));
         CompletableFuture<?>[] begun = due.stream()
-                .map(disk -> listAfter("", new Survey(disk, nowNs, wanted, new ArrayList<>())))
+                .map(disk -> listAfter(
+                        "", new Survey(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
                 .toArray(CompletableFuture<?>[]::new);
         return disks.loop()
                 .limit(CompletableFuture.allOf(begun), PATIENCE)

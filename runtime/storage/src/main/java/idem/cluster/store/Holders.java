@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks disks whether they still hold durable blobs, which also keeps those from being collected. It is thread-safe. */
 public final class Holders {
+    /** Has a disk {@link #ask asked} only whether it has a file of the right size, which it then neither reads nor keeps for longer. */
+    public static final Duration ONLY_LOOK = Duration.ofMillis(-1);
+
     private final Disks disks;
 
     public Holders(Transport transport, DiskDirectory directory, Loop loop) {

@@ -66,8 +66,8 @@ public final class Repairer implements AutoCloseable {
     /** For each blob, the disks that a survey found with it, and that were not on record as its holders. */
     private final Map<String, Set<Integer>> unrecorded = new HashMap<>();
 
-    /** The live disks that a survey has compared with what is wanted. A leader's first surveys begin before that is known. */
-    private final Set<Disk> compared = new HashSet<>();
+    /** The nodes whose disks a survey has compared with what is wanted. A leader's first surveys begin before that is known. */
+    private final Set<Integer> compared = new HashSet<>();
 
     private final Set<String> beingRepaired = new HashSet<>();
     /** The blobs whose last copy failed, the latest failure last. They take turns behind the others, and so starve none. */
@@ -133,7 +133,7 @@ public final class Repairer implements AutoCloseable {
         Predicate<String> isKept = sha256 -> blobs.contains(sha256) || layers.containsKey(sha256);
         lacking.keySet().retainAll(blobs.hashes());
         unrecorded.keySet().retainAll(blobs.hashes());
-        compared.retainAll(Set.copyOf(disks.directory().live()));
+        compared.retainAll(liveNodes());
         surveyed.forEach(survey -> note(survey, blobs));
         boolean mayLackBytes = mayLackBytes(blobs);
         for (DiskLister.Survey survey : surveyed) {
@@ -155,8 +155,10 @@ public final class Repairer implements AutoCloseable {
         blobs.groups()
                 .forEach(group -> group.holders().forEach(disk -> bytesByDisk.merge(disk, group.bytes(), Long::sum)));
         failed.retainAll(blobs.hashes());
-        catalogue.lacking(lacking.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, holders -> Set.copyOf(holders.getValue()))));
+        catalogue.lacking(
+                lacking.entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, holders -> Set.copyOf(holders.getValue()))),
+                Set.copyOf(compared));
         unreviewed = Stream.concat(
                         shortOfCopies(blobs)
                                 .filter(blob -> !failed.contains(blob.sha256()))
@@ -176,10 +178,15 @@ public final class Repairer implements AutoCloseable {
                 sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256));
     }
 
+    private Set<Integer> liveNodes() {
+        return disks.directory().live().stream()
+                .map(disk -> disks.directory().nodeOf(disk.id()))
+                .collect(Collectors.toSet());
+    }
+
     /** Says whether some blob is not known to have a sound copy. A run may then have to start again, as after a restore. */
     private boolean mayLackBytes(BlobTable blobs) {
-        return (!blobs.hashes().isEmpty()
-                        && !compared.containsAll(disks.directory().live()))
+        return (!blobs.hashes().isEmpty() && !compared.containsAll(liveNodes()))
                 || shortOfCopies(blobs).anyMatch(blob -> sound(blob).isEmpty());
     }
 
@@ -221,7 +228,7 @@ public final class Repairer implements AutoCloseable {
         }
         catalogue.surveyed(disk, survey.begunNs(), held);
         if (!survey.wantedBefore().hashes().isEmpty()) {
-            compared.add(survey.disk());
+            compared.add(survey.node());
         }
         Predicate<String> isSound = sha256 -> held.contains(sha256) && !doubted.contains(sha256);
         List.copyOf(lacking.keySet()).stream().filter(isSound).forEach(sha256 -> mark(lacking, sha256, disk, false));

@@ -103,6 +103,20 @@ public record ClusterConfig(
         }
     }
 
+    /** Notes that a recovery has skipped the runs' numbers up to this one, for a later recovery from disks that have missed it. */
+    public static void noteLastRun(Path folder, long number) throws IOException {
+        append(folder, "last-run=" + number);
+    }
+
+    /** Returns 0 if no recovery has noted one. */
+    public static long lastRunIn(Path folder) throws IOException {
+        String value = property(folder, "last-run").orElse("0");
+        if (!value.matches("\\d{1,18}")) {
+            throw new IOException(folder.resolve(FILE) + " has last-run=" + value + "; write a run's number there");
+        }
+        return Long.parseLong(value);
+    }
+
     /** Has submissions that are made with this folder confirmed, unless they say otherwise. */
     public static void confirmByDefault(Path folder) throws IOException {
         append(folder, "confirm=true");
