@@ -8,6 +8,6 @@
 
 **Fix.** It compares the folders' identities, and exits with 2, naming one folder of each cluster. A folder that has lost both copies of its identity is still read.
 
-**Test.** `RecoverCommandTest.theFoldersOfTwoClustersAreNotReadAsOnes`, which fails without the fix.
+**Test.** `RunsInTroubleTest.theFoldersOfTwoClustersAreNotReadAsOnes`, which fails without the fix.
 
 **Cost.** A script that read several clusters' folders at once must now name one cluster's at a time.

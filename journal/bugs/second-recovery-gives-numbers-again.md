@@ -13,6 +13,6 @@ the seats. A disk that saw neither the first recovery nor any later run can't kn
 If the disks and the cluster's folder all missed the first recovery, they are byte for byte as if it had not happened, and no rule that reads them can skip differently. Only a number drawn from the clock or by chance could,
 which is what a run's identity is. That is reasoning.
 
-**Test.** `TrueRecoveryTest.aSecondRecoverySkipsTheNumbersThatTheFirstMayHaveGivenOut`, and `RecoverCommandTest.aRecoveryFromADiskThatMissedAnEarlierOneSkipsItsNumbersToo`. Each fails without its fix.
+**Test.** `TrueRecoveryTest.aSecondRecoverySkipsTheNumbersThatTheFirstMayHaveGivenOut`, and `RunsInTroubleTest.aRecoveryFromADiskThatMissedAnEarlierOneSkipsItsNumbersToo`. Each fails without its fix.
 
 **Cost.** Every recovery now uses up a thousand numbers. An index has one more kind of record, in the old encoding.

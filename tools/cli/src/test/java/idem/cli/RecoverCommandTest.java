@@ -7,7 +7,6 @@ import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.node.DiskReader;
-import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.protocol.Calls;
@@ -154,28 +153,6 @@ class RecoverCommandTest {
 
         assertThat(succeed("submit", "hello").err()).contains("hello is run 3");
         assertThat(invoke("results", 2).err()).contains("has no run 2", "it was submitted from here");
-    }
-
-    @Test
-    void aRecoveryFromADiskThatMissedAnEarlierOneSkipsItsNumbersToo() throws IOException {
-        forgetTheSecondRun();
-        assertThat(succeed("cluster", "recover").out()).contains("the next run is number 1003");
-        restoreTheBackup();
-
-        assertThat(succeed("cluster", "recover").out()).contains("the next run is number 2003");
-    }
-
-    @Test
-    void theFoldersOfTwoClustersAreNotReadAsOnes() throws IOException {
-        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
-        succeed("submit", "hello");
-        List<Address> founders = FreePorts.onLoopback(1);
-        Node.format(ClusterConfig.onLoopback(founders), founders.getFirst(), folder.resolve("other"));
-
-        Invocation mixed = invoke("results", "--data", data(0), "--data", folder.resolve("other"));
-
-        assertThat(mixed.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
-        assertThat(mixed.err()).contains("different clusters");
     }
 
     @Test

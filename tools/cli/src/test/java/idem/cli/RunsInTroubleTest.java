@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.dashboard.Lookout;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.node.Node;
 import idem.cluster.store.Folders;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -127,6 +131,33 @@ class RunsInTroubleTest {
         assertThat(folder.resolve("out/hello.txt")).exists();
         assertThat(succeed("cluster", "recover", "--dry-run").out())
                 .contains("! its receipt is on none of these disks");
+    }
+
+    @Test
+    void aRecoveryFromADiskThatMissedAnEarlierOneSkipsItsNumbersToo() throws IOException {
+        Path data = cluster.resolve("node-0/data");
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("cluster", "down");
+        Folders.copy(data, folder.resolve("backup"));
+        assertThat(succeed("cluster", "recover").out()).contains("the next run is number 1001");
+        succeed("cluster", "down");
+        Folders.delete(data);
+        Folders.copy(folder.resolve("backup"), data);
+
+        assertThat(succeed("cluster", "recover").out()).contains("the next run is number 2001");
+    }
+
+    @Test
+    void theFoldersOfTwoClustersAreNotReadAsOnes() throws IOException {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello");
+        List<Address> founders = FreePorts.onLoopback(1);
+        Node.format(ClusterConfig.onLoopback(founders), founders.getFirst(), folder.resolve("other"));
+
+        Invocation mixed = invoke("results", "--data", cluster, "--data", folder.resolve("other"));
+
+        assertThat(mixed.exitCode()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
+        assertThat(mixed.err()).contains("different clusters");
     }
 
     @Test

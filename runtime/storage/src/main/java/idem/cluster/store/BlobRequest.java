@@ -53,7 +53,7 @@ public sealed interface BlobRequest {
     /**
      * Asks which of some durable blobs the disk holds, and has it count those as just written, so that no collection that
      * is under way takes them. It reads back each that it has not read within so many milliseconds. It denies a hash
-     * that any of them gives the wrong size.
+     * that any of them gives the wrong size. See also {@link Holders#ONLY_LOOK}.
      */
     record Hold(List<BlobRef> blobs, long readWithinMs) implements BlobRequest {}
 
