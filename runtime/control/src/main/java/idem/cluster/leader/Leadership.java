@@ -125,7 +125,7 @@ public final class Leadership implements BlobCatalogue {
                 replicationCheck,
                 confirmations,
                 planCheck);
-        this.deletions = new DeletionHandler(term, indexes);
+        this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
         this.recovery = new RecoveryHandler(term, calls.generation());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
@@ -158,7 +158,7 @@ public final class Leadership implements BlobCatalogue {
             oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
             missingTwins.tick(ledger, clock.millis());
-            deletions.tick(ledger, clock.millis());
+            deletions.tick(ledger, clock.millis(), recovery);
         }
         runs.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
@@ -194,7 +194,9 @@ public final class Leadership implements BlobCatalogue {
             case Request.Delete delete -> deletions.delete(delete.identity());
             case Request.Hold hold -> deletions.hold(hold);
             case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs(), retain.awaitsArchive()));
-            case Request.Archived archived -> deletions.noteArchived(archived.identities());
+            case Request.Archived archived -> deletions.noteArchived(archived);
+            case Request.Safeguard change -> deletions.safeguard(change);
+            case Request.AwaitArchive _ -> recovery.commit(new Entry.AwaitArchive());
             case Request.AddTombstones found -> recovery.commit(new Entry.AddTombstones(found.tombstones()));
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
@@ -376,6 +378,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().tombstones().numbers(),
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
+                ledger.deletions().safeguards(),
                 ledger.roster().lineage(),
                 ledger.version()));
     }
