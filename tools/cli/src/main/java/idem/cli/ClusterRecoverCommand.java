@@ -122,6 +122,13 @@ final class ClusterRecoverCommand extends Subcommand {
                             && old.number() != RunListing.NO_NUMBER)) {
                 deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
             }
+            String key = run.origin().booking().key();
+            status.runs().stream()
+                    .filter(other -> other.origin().booking().hasKey(key))
+                    .findFirst()
+                    .filter(first -> first.id() != run.id())
+                    .ifPresent(first -> deeds.add("run " + run.id() + " has the same key as run " + first.id()
+                            + ", which that key now names"));
         }
         deeds.add((recovery.needsNewGroup() ? "made a new control group" : "kept the control group, which works")
                 + " (voters: " + status.voters().size() + ", runs: "

@@ -193,7 +193,8 @@ class RecoverCommandTest {
         succeed("cluster", "up", "--nodes", 3, "--heap", "256m", "--cores", 1);
         Address ahead = FreePorts.onLoopback(1).getFirst();
         var index = new IndexSummary(
-                Map.of("forgotten", new IndexProgress(1, RunSerial.NONE, 1, Set.of(), true, Set.of(), Set.of())), true);
+                Map.of("forgotten", new IndexProgress(1, RunSerial.NONE, 1, Set.of(), true, Set.of(), Set.of(), null)),
+                true);
         var join = new Request.Join(
                 new NodeIdentity(1, "ahead", ahead, "ahead", 1), 0, CommitWatermark.NONE, Set.of(), index);
         ClusterConfig config = ClusterConfig.load(folder.resolve("cluster"));

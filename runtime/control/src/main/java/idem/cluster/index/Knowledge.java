@@ -3,6 +3,7 @@ package idem.cluster.index;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunOptions;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ final class Knowledge {
     private final Set<String> outOfTurn = new HashSet<>();
 
     private RunListing.@Nullable Stop lastStop;
+    private @Nullable RunOptions booking;
     private long number;
     private Lifecycle lifecycle = Lifecycle.NONE;
     private int resultsAtStop = Integer.MAX_VALUE;
@@ -30,6 +32,7 @@ final class Knowledge {
     synchronized void add(RunListing listing, boolean inTurn) {
         number = Math.max(number, listing.number());
         lifecycle = lifecycle.merge(listing.lifecycle());
+        booking = listing.origin() == null ? booking : listing.origin().booking();
         for (SavedResult result : listing.confirmed()) {
             if (results.add(result.name()) && !inTurn) {
                 outOfTurn.add(result.name());
@@ -91,7 +94,8 @@ final class Knowledge {
                 Set.copyOf(outOfTurn),
                 stopped,
                 stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
-                namesWithCopies(disputedByName, hasCopy));
+                namesWithCopies(disputedByName, hasCopy),
+                booking);
     }
 
     private static Set<String> namesWithCopies(Map<String, SavedResult> byName, Predicate<SavedResult> hasCopy) {

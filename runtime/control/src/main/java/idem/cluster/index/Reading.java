@@ -3,26 +3,37 @@ package idem.cluster.index;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
+import idem.cluster.protocol.InventoryPart;
 import idem.engine.wire.MalformedException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** All that can be had from an index's file. A record that can't be decoded costs only itself, as a damaged one does. */
 record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
     static Reading of(RecordLog file) {
+        return of(file, InventoryPart.WHOLE);
+    }
+
+    static Reading of(RecordLog file, InventoryPart part) {
         try {
             RecordLog.Contents contents = file.readAll();
-            List<IndexUpdate> updates =
-                    contents.records().stream().flatMap(Reading::decode).toList();
+            List<IndexUpdate> updates = new ArrayList<>();
+            boolean damaged = contents.damaged();
+            for (byte[] record : contents.records()) {
+                try {
+                    within(part, ResultIndex.UPDATES.decode(record)).ifPresent(updates::add);
+                } catch (MalformedException e) {
+                    damaged = true;
+                }
+            }
             if (contents.unreadable()) {
                 ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
             }
-            return new Reading(
-                    updates,
-                    contents.damaged() || updates.size() < contents.records().size(),
-                    contents.unreadable());
+            return new Reading(updates, damaged, contents.unreadable());
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
             return new Reading(List.of(), false, true);
@@ -46,11 +57,15 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
         return !damaged && !unreadable;
     }
 
-    private static Stream<IndexUpdate> decode(byte[] record) {
-        try {
-            return Stream.of(ResultIndex.UPDATES.decode(record));
-        } catch (MalformedException e) {
-            return Stream.empty();
-        }
+    /** Leaves out a record that only lists other parts' results. */
+    private static Optional<IndexUpdate> within(InventoryPart part, IndexUpdate update) {
+        RunListing some = part.of(update.listing());
+        boolean isOthers = some.results().isEmpty()
+                && !update.listing().results().isEmpty()
+                && some.origin() == null
+                && some.stop() == null;
+        return isOthers
+                ? Optional.empty()
+                : Optional.of(new IndexUpdate(some, update.from(), update.to(), update.doubt(), update.tombstones()));
     }
 }

@@ -7,6 +7,7 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.IndexSummary;
+import idem.cluster.protocol.InventoryPart;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.ResultLabel;
@@ -113,7 +114,13 @@ public final class ResultIndex implements ResultNames {
 
     /** Does the same, passes on its tombstones, and says so if some of it is damaged or gave an error. */
     public static Stream<RunListing> read(Path path, Consumer<Tombstones> onTombstones, Consumer<String> onLoss) {
-        Reading reading = Reading.of(new RecordFile(path));
+        return read(path, InventoryPart.WHOLE, onTombstones, onLoss);
+    }
+
+    /** Does the same for a part of the results, and never holds the rest in memory together. */
+    public static Stream<RunListing> read(
+            Path path, InventoryPart part, Consumer<Tombstones> onTombstones, Consumer<String> onLoss) {
+        Reading reading = Reading.of(new RecordFile(path), part);
         if (!reading.isWhole()) {
             onLoss.accept(path.toString());
         }

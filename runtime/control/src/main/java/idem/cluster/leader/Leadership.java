@@ -183,7 +183,11 @@ public final class Leadership implements BlobCatalogue {
             when !report.mark().isIn(term.ledger()) ->
                 registrar.meetOtherHistory(report.node(), report.mark(), Set.of());
             case Request.HoldsReplica report -> CompletableFuture.completedFuture(replicas.hear(report));
-            case Request.Submit submit -> term.read().thenCompose(_ -> runs.submit(submit, () -> dispatch(submit)));
+            case Request.Submit submit ->
+                term.read()
+                        .thenCompose(ledger -> recovery.objectionTo(submit, ledger)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> runs.submit(submit, () -> dispatch(submit))));
             case Request.GiveUp failed -> {
                 replicationCheck.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());

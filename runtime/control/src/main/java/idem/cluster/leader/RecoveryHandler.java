@@ -7,6 +7,8 @@ import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.CommitWatermark;
@@ -144,6 +146,34 @@ final class RecoveryHandler {
                 .findFirst();
     }
 
+    /** Holds back a submission whose key is new to the ledger, if that may be the key of a run which only a disk knows. */
+    Optional<Reply> objectionTo(Request.Submit submit, Ledger ledger) {
+        String key = submit.origin().booking().key();
+        if (key.isEmpty() || ledger.runFor(submit.identity(), submit.origin()).isPresent()) {
+            return Optional.empty();
+        }
+        // Every disk that knows how a run was submitted says the same.
+        Map<String, Boolean> mayHaveKey = knownOn(ledger, _ -> true, IndexProgress::exceeds)
+                .filter(known -> ledger.runWithIdentity(known.getKey())
+                        .map(run -> run.origin().equals(Origin.UNKNOWN))
+                        .orElse(true))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, known -> known.getValue().mayHaveKey(key), Boolean::logicalAnd));
+        String doubt = "the key " + key + " may belong to a run that the cluster has forgotten, and that ";
+        if (mayHaveKey.containsValue(true)) {
+            return Optional.of(new Reply.Refused(doubt + "a disk knows; run `idem cluster recover`"));
+        }
+        return ledger.roster().disks().stream()
+                .filter(node -> !node.standing().isRetired()
+                        && node.account() == DiskReconciliation.AHEAD
+                        && reportOf(node) == null)
+                .findFirst()
+                .map(node -> node.isLive()
+                        ? new Reply.NotYet(doubt + node.address() + " has yet to tell of")
+                        : new Reply.Refused(
+                                doubt + node.address() + " knows; start that node, and run `idem cluster recover`"));
+    }
+
     /** Says how a disk's index compares with the ledger, as far as this leader has heard. */
     DiskReconciliation accountOf(NodeRecord node, Ledger ledger) {
         if (!forgottenOn(ledger, node::equals).isEmpty()) {
@@ -193,19 +223,29 @@ final class RecoveryHandler {
 
     private SortedMap<String, Long> runsOn(
             Ledger ledger, Predicate<NodeRecord> which, BiPredicate<IndexProgress, RunRecord> exceeds) {
+        return knownOn(ledger, which, exceeds)
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, known -> known.getValue().number(), Math::max, TreeMap::new));
+    }
+
+    /** A disk that has been removed has been given up, with all that it knew. */
+    private Stream<Map.Entry<String, IndexProgress>> knownOn(
+            Ledger ledger, Predicate<NodeRecord> which, BiPredicate<IndexProgress, RunRecord> exceeds) {
         return ledger.roster().disks().stream()
-                .filter(which)
-                .flatMap(node ->
-                        Stream.ofNullable(reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()))))
+                .filter(which.and(
+                        node -> node.standing() != NodeState.REMOVED && node.standing() != NodeState.FORGOTTEN))
+                .flatMap(node -> Stream.ofNullable(reportOf(node)))
                 .flatMap(report -> report.known().entrySet().stream())
                 .filter(known -> !ledger.deletions()
                         .tombstones()
                         .cover(known.getKey(), known.getValue().serial()))
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> exceeds.test(known.getValue(), run))
-                        .orElse(true))
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, known -> known.getValue().number(), Math::max, TreeMap::new));
+                        .orElse(true));
+    }
+
+    private @Nullable IndexSummary reportOf(NodeRecord node) {
+        return reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()));
     }
 
     private @Nullable Address forkedAt() {

@@ -4,6 +4,7 @@ import idem.cluster.transport.RunSerial;
 import idem.engine.run.Phase;
 import idem.engine.run.ResultList;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much a disk knows of a run. A sound control group never knows less.
@@ -14,6 +15,7 @@ import java.util.Set;
  * @param stopped whether its end is known, with every result up to it
  * @param unconfirmed the names of the other results of which the disk has a copy
  * @param disputed likewise, for those that a recovery has left out
+ * @param booking null if the disk knows the run only by its results
  */
 public record IndexProgress(
         long number,
@@ -22,7 +24,8 @@ public record IndexProgress(
         Set<String> outOfTurn,
         boolean stopped,
         Set<String> unconfirmed,
-        Set<String> disputed) {
+        Set<String> disputed,
+        @Nullable RunOptions booking) {
     /** A run whose end is not known is given its unconfirmed results too, marked as such. A twin is given none. */
     public boolean exceeds(RunRecord run) {
         return surelyExceeds(run)
@@ -35,6 +38,10 @@ public record IndexProgress(
         return results > run.state().results().size() - run.unconfirmed().size()
                 || lacksAny(run, outOfTurn)
                 || (stopped && ((run.isRunning() && !run.recomputing()) || run.cutShort()));
+    }
+
+    public boolean mayHaveKey(String key) {
+        return booking == null || booking.hasKey(key);
     }
 
     private static boolean lacksAny(RunRecord run, Set<String> names) {

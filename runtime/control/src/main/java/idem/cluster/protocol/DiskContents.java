@@ -7,6 +7,8 @@ import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a data folder says of itself.
@@ -26,6 +28,20 @@ public record DiskContents(
         List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
         this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, 0, List.of());
+    }
+
+    /** Adds another {@link InventoryPart} of the same folder. */
+    public DiskContents plus(DiskContents more) {
+        return new DiskContents(
+                RunListing.byRun(Stream.concat(runs.stream(), more.runs.stream())),
+                starts.plus(more.starts),
+                tombstones.plus(more.tombstones),
+                Stream.concat(copies.stream(), more.copies.stream()).collect(Collectors.toSet()),
+                Stream.concat(nodes.stream(), more.nodes.stream()).distinct().toList(),
+                Math.max(lastRun, more.lastRun),
+                Stream.concat(unreadable.stream(), more.unreadable.stream())
+                        .distinct()
+                        .toList());
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

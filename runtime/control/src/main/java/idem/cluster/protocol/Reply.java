@@ -105,7 +105,7 @@ public sealed interface Reply {
 
     record Intact(List<String> hashes) implements Reply {}
 
-    record Inventory(Whereabouts node, DiskContents contents) implements Reply {}
+    record Inventory(Whereabouts node, DiskContents contents, int parts) implements Reply {}
 
     record Weighed(Load load) implements Reply {}
 

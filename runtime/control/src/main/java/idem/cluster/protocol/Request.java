@@ -155,8 +155,12 @@ public sealed interface Request {
         public static final int MOST_BYTES = 4 << 20;
     }
 
-    /** Asks a node what its disk holds. */
-    record Inventory() implements ForMachine {}
+    /** Asks a node what its disk holds. Without a {@code part}, it chooses how many there are, and answers with the first. */
+    record Inventory(@Nullable InventoryPart part) implements ForMachine {
+        public Inventory() {
+            this(InventoryPart.WHOLE);
+        }
+    }
 
     /** Asks a node which of some durable blobs its disk has, with the right bytes. */
     record ReadBack(List<String> hashes) implements ForMachine {}

@@ -86,6 +86,10 @@ public final class Recovery implements AutoCloseable {
         this.calls = new Calls(transport);
         this.survivors = Survivors.find(calls, nodes, _ -> true);
         ConnectivityCheck.requireThisProtocol(transport, survivors.silent());
+        if (survivors.nodes().isEmpty() && !survivors.unreadable().isEmpty()) {
+            throw new IOException("could not read " + survivors.unreadable().getFirst()
+                    + "; see that node's log, and give it a larger heap if it ran out of memory");
+        }
         if (survivors.nodes().isEmpty()) {
             throw new IOException("no node answers; start `idem node` on each disk that survives, without --found,"
                     + " and name any that is not among the cluster's first");

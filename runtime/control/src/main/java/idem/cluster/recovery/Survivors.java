@@ -61,15 +61,18 @@ public record Survivors(
             named.stream().skip(asked).limit(AT_ONCE).forEach(node -> replies.put(node, inventory(calls, node)));
             asked += replies.size();
             replies.forEach((node, reply) -> {
-                if (reply.join() instanceof Reply.Inventory(Reply.Whereabouts where, DiskContents contents)
+                if (reply.join() instanceof Reply.Inventory(Reply.Whereabouts where, DiskContents contents, int parts)
                         && wanted.test(where)) {
                     generations.put(node, where.generation());
                     findings.add(where.disk(), contents);
                     named.addAll(contents.nodes());
-                    inventories.put(node, new Reply.Inventory(where, contents));
+                    inventories.put(node, new Reply.Inventory(where, contents, parts));
                     contents.unreadable().forEach(file -> unreadable.add(file + " on " + node));
                 } else {
                     silent.add(node);
+                    if (reply.join() instanceof Reply.Refused) {
+                        unreadable.add("the data folder on " + node);
+                    }
                 }
             });
         }
@@ -155,7 +158,18 @@ public record Survivors(
     /** A large disk takes long to read, so a quick question first finds out whether anyone is there. */
     private static CompletableFuture<Reply> inventory(Calls calls, Address node) {
         return calls.send(node, new Request.WhoLeads(), Timeouts.SLOW_ANSWER)
-                .thenCompose(_ -> calls.send(node, new Request.Inventory(), READING_TIMEOUT))
+                .thenCompose(_ -> calls.send(node, new Request.Inventory(null), READING_TIMEOUT)
+                        .thenCompose(first -> withPartsFrom(1, (Reply.Inventory) first, calls, node))
+                        .exceptionally(_ -> new Reply.Refused("its reading failed")))
                 .exceptionally(_ -> new Reply.Done());
+    }
+
+    private static CompletableFuture<Reply> withPartsFrom(int next, Reply.Inventory sum, Calls calls, Address node) {
+        return next >= sum.parts()
+                ? CompletableFuture.completedFuture(sum)
+                : calls.send(node, new Request.Inventory(new InventoryPart(next, sum.parts())), READING_TIMEOUT)
+                        .thenApplyAsync(part -> sum.contents().plus(((Reply.Inventory) part).contents()))
+                        .thenCompose(contents -> withPartsFrom(
+                                next + 1, new Reply.Inventory(sum.node(), contents, sum.parts()), calls, node));
     }
 }

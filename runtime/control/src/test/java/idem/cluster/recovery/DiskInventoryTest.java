@@ -213,7 +213,7 @@ class DiskInventoryTest {
         Ledger recovered =
                 Ledger.EMPTY.apply(new Entry.Restore(findings.runs().getFirst().listing()));
 
-        var onDisk = new IndexProgress(2, RunSerial.NONE, 0, Set.of(), false, Set.of("claim"), Set.of());
+        var onDisk = new IndexProgress(2, RunSerial.NONE, 0, Set.of(), false, Set.of("claim"), Set.of(), null);
 
         assertThat(onDisk.exceeds(recovered.runs().getFirst())).isFalse();
     }

@@ -54,7 +54,8 @@ class SlowElectionTest {
             case Request.Inventory _ ->
                 new Reply.Inventory(
                         new Reply.Whereabouts(ClusterGeneration.FIRST, 0),
-                        new DiskContents(List.of(), Set.of(), List.of()));
+                        new DiskContents(List.of(), Set.of(), List.of()),
+                        1);
             case Request.Allowance _ -> new Reply.Allowance(ALLOWANCE.toMillis());
             case Request.WhoLeads _ -> new Reply.Redirect(isElected() ? leader : null);
             case Request.Status _ ->

@@ -183,7 +183,8 @@ final class DataFolder implements AutoCloseable {
     /** Notes how to start the runs that the replicas have as running. Call it before they open, since they may be from a backup. */
     void keepStarts(ResultIndex index) {
         var file = new StartsFile(root);
-        RunStarts starts = file.readWith(OfflineVoterReader.readAll(control()));
+        RunStarts starts =
+                file.readWith(OfflineVoterReader.readAll(control(), run -> run.withResults(List.of(), List.of())));
         index.spare(starts);
         try {
             file.keep(starts, index);

@@ -5,6 +5,7 @@ import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.InventoryPart;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.BadSetupException;
@@ -19,10 +20,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads a data folder without locking or changing it, whether or not a node is running on it. */
 public record DiskReader(Path root) {
+    private static final int HEAP_PER_INDEX_BYTE = 64;
+    private static final int MOST_PARTS = 16;
+
     public boolean isDataFolder() {
         return Stream.of(DataFolder.indexIn(root), DataFolder.controlIn(root), DataFolder.blobsIn(root))
                 .anyMatch(Files::exists);
@@ -34,26 +39,40 @@ public record DiskReader(Path root) {
     }
 
     public DiskContents contents() throws IOException {
+        return contents(InventoryPart.WHOLE);
+    }
+
+    /** Cuts the contents into parts that each take little of a heap. Every part costs a reading of all the files. */
+    InventoryPart firstPartFor(long heapBytes) {
+        return new InventoryPart(
+                0,
+                Math.clamp(
+                        Math.ceilDiv(DataFolder.indexIn(root).toFile().length(), heapBytes / HEAP_PER_INDEX_BYTE),
+                        1,
+                        MOST_PARTS));
+    }
+
+    DiskContents contents(InventoryPart part) throws IOException {
         FolderFormat.require(root);
         if (FolderFormat.of(root) < Importer.TAGGED) {
-            return contentsOfOldFolder();
+            return contentsOfOldFolder(part);
         }
         if (Importer.isUnfinished(root)) {
             throw new BadSetupException(
                     root + " is being imported into this build's format; start its node, which finishes that");
         }
-        return contents(this, new ArrayList<>());
+        return contents(this, part, new ArrayList<>());
     }
 
     /** Imports the records into a scratch folder, and reads those. */
-    private DiskContents contentsOfOldFolder() throws IOException {
+    private DiskContents contentsOfOldFolder(InventoryPart part) throws IOException {
         Importer old = Importer.read(root);
         Path scratch = Files.createTempDirectory("idem-import");
         try {
             old.writeTo(scratch);
             List<String> unreadable = new ArrayList<>(old.failures());
             unreadable.addAll(old.damaged());
-            DiskContents contents = new DiskReader(scratch).contents(this, unreadable);
+            DiskContents contents = new DiskReader(scratch).contents(this, part, unreadable);
             if (contents.runs().isEmpty() && !old.failures().isEmpty()) {
                 throw new BadSetupException(root + " was written by another build of Idem, and this one can't read "
                         + String.join(", ", old.failures()) + "; check the disk, or use that build");
@@ -65,19 +84,19 @@ public record DiskReader(Path root) {
     }
 
     /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
-    private DiskContents contents(DiskReader blobs, List<String> unreadable) {
-        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(DataFolder.controlIn(root));
+    private DiskContents contents(DiskReader blobs, InventoryPart part, List<String> unreadable) {
+        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(DataFolder.controlIn(root), part::of);
         replicas.forEach(replica -> unreadable.addAll(replica.unreadable()));
         List<Tombstones> deleted = new ArrayList<>();
         // The index comes after the replicas, whose runs may be moving into it.
-        List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), deleted::add, unreadable::add)
+        List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), part, deleted::add, unreadable::add)
                 .toList();
         return new DiskContents(
                 RunListing.byRun(
                         Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream())),
                 new StartsFile(root).readWith(replicas),
                 deleted.getFirst(),
-                blobs.hashes(unreadable),
+                blobs.hashes(unreadable).stream().filter(part::has).collect(Collectors.toSet()),
                 replicas.stream()
                         .flatMap(replica -> replica.nodes().stream())
                         .distinct()

@@ -14,6 +14,7 @@ import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.InventoryPart;
 import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -317,9 +318,13 @@ public final class Node implements AutoCloseable {
                 member.shortage().or(input::longWait).orElse(""));
     }
 
-    private Reply inventory(ResultIndex index) {
+    private Reply inventory(ResultIndex index, @Nullable InventoryPart asked) {
         try {
-            DiskContents onDisk = new DiskReader(settings.data()).contents();
+            var reader = new DiskReader(settings.data());
+            InventoryPart part = asked != null
+                    ? asked
+                    : reader.firstPartFor(Runtime.getRuntime().maxMemory());
+            DiskContents onDisk = reader.contents(part);
             List<Address> members = Stream.concat(onDisk.nodes().stream(), member.knownNodes().stream())
                     .toList();
             return new Reply.Inventory(
@@ -331,7 +336,8 @@ public final class Node implements AutoCloseable {
                             onDisk.copies(),
                             members,
                             Math.max(onDisk.lastRun(), index.lastRun()),
-                            onDisk.unreadable()));
+                            onDisk.unreadable()),
+                    part.count());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -483,7 +489,7 @@ public final class Node implements AutoCloseable {
                         checks.begin(code.originals());
                         return new Reply.Done();
                     });
-                case Request.Inventory _ -> transport.loop().offload(() -> inventory(index));
+                case Request.Inventory asked -> transport.loop().offload(() -> inventory(index, asked.part()));
                 case Request.ReadBack asked ->
                     transport
                             .loop()

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunOptions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -13,6 +15,7 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +125,38 @@ class TrueRecoveryTest {
     }
 
     @Test
+    void aKeyStartsNoSecondRunWhileADiskKnowsItsFirst() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            startDiskThatKnows(cluster, forgottenRunWithKey("nightly"));
+            cluster.awaitStatus(status -> status.live().size() == 2);
+
+            assertThat(submitWithKey("nightly", cluster))
+                    .isInstanceOf(Reply.Refused.class)
+                    .asString()
+                    .contains("idem cluster recover");
+            assertThat(submitWithKey("weekly", cluster)).isInstanceOf(Reply.Submitted.class);
+            recover(cluster);
+            assertThat(submitWithKey("nightly", cluster)).isEqualTo(new Reply.Submitted(7));
+        }
+    }
+
+    @Test
+    void aDiskThatHasBeenRemovedNoLongerAsksForARecovery() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            startDiskThatKnows(cluster, forgottenRunWithKey("nightly"));
+            cluster.awaitStatus(status -> !status.forgotten().isEmpty() && status.settled());
+            Address gone = cluster.addresses().getLast();
+            cluster.kill(List.of(gone));
+            cluster.awaitStatus(status -> status.live().size() == 3);
+
+            InProcessCluster.await(() -> cluster.ask(new Request.Remove(gone)) instanceof Reply.Done);
+
+            assertThat(cluster.client.status().forgotten()).isEmpty();
+            assertThat(submitWithKey("nightly", cluster)).isInstanceOf(Reply.Submitted.class);
+        }
+    }
+
+    @Test
     void anEndThatARecoveryHasSinceAddedToIsDoubted() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             var stop = new RunListing.Stop(Phase.FINISHED, null, "", 2);
@@ -203,6 +239,31 @@ class TrueRecoveryTest {
         Node.format(cluster.config, survivor, cluster.data(survivor));
         new ResultIndex(DataFolder.indexIn(cluster.data(survivor))).keep(List.of(run));
         cluster.start(List.of(survivor));
+    }
+
+    private static RunListing forgottenRunWithKey(String key) {
+        return new RunListing(
+                7,
+                "forgotten",
+                originWithKey(key),
+                new RunListing.Stop(Phase.CANCELLED, null, "", 0),
+                List.of(),
+                List.of());
+    }
+
+    /** Submits a run that has stopped already, and returns the leader's last word. */
+    private static Reply submitWithKey(String key, InProcessCluster cluster) {
+        var submit =
+                new Request.Submit(key, originWithKey(key), RunState.stopped(Phase.CANCELLED, List.of(), null, ""));
+        var last = new AtomicReference<Reply>();
+        InProcessCluster.await(() -> last.updateAndGet(_ -> cluster.ask(submit)) != null
+                && !(last.get() instanceof Reply.NotYet || last.get() instanceof Reply.Redirect));
+        return last.get();
+    }
+
+    private static Origin originWithKey(String key) {
+        BlobRef none = Origin.UNKNOWN.jar();
+        return new Origin("keyed", none, "", none, "", "", 0, new RunOptions("", key, 0));
     }
 
     private static List<SavedResult> later(int count, BlobRef content) {

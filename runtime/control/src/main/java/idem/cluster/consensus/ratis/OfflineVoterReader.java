@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -45,7 +46,12 @@ public record OfflineVoterReader(
 
     /** Reads each replica in a node's folder of replicas. */
     public static List<OfflineVoterReader> readAll(Path replicas) {
-        return foldersIn(replicas).map(replica -> read(replica)).toList();
+        return readAll(replicas, run -> run);
+    }
+
+    /** Does the same, but keeps only what is {@code wanted} of each run. */
+    public static List<OfflineVoterReader> readAll(Path replicas, UnaryOperator<RunListing> wanted) {
+        return foldersIn(replicas).map(replica -> read(replica, wanted)).toList();
     }
 
     public static boolean existsIn(Path replicas) {
@@ -59,7 +65,7 @@ public record OfflineVoterReader(
                 .map(File::toPath);
     }
 
-    private static OfflineVoterReader read(Path replica) {
+    private static OfflineVoterReader read(Path replica, UnaryOperator<RunListing> wanted) {
         List<Path> files = VoterFolders.contents(replica);
         Replay replay = new Replay();
         for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
@@ -74,7 +80,7 @@ public record OfflineVoterReader(
                                 snapshot.runs().stream().map(RunRecord::listing),
                                 replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
                                 replay.recovered.stream())
-                        .flatMap(parts -> parts)),
+                        .flatMap(parts -> parts.map(wanted))),
                 RunStarts.in(replay.ledger),
                 Stream.of(
                                 replay.ledger.roster().disks().stream()
