@@ -3,6 +3,7 @@ package idem.cluster.recovery;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.InventoryPart;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
