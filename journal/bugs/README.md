@@ -30,6 +30,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
+- [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
 - [counted-loops-are-never-paused](counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
 - [csv-decimal-mark-from-other-columns](csv-decimal-mark-from-other-columns.md): A code in another column made 250.000 a thousand times too small.
@@ -120,6 +121,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [kernel-takes-hold-of-a-null](kernel-takes-hold-of-a-null.md): A kernel threw for a branch that no iteration took.
 - [key-ignores-audit](key-ignores-audit.md): `submit --key --audit` took a run that had no tapes.
 - [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
+- [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
@@ -174,6 +176,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [new-folder-taken-for-an-old-one](new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
 - [new-index-is-taken-for-lost](new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
+- [new-leader-lists-a-lost-result-as-saved](new-leader-lists-a-lost-result-as-saved.md): A new leader listed a result with no copy as sound.
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
@@ -190,6 +193,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
 - [old-disk-revives-an-old-group](old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
+- [old-failed-run-listed-as-finished](old-failed-run-listed-as-finished.md): A run that an early build ended with halted objects was listed as finished.
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
@@ -233,6 +237,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
+- [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
@@ -249,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-takes-the-last-copy-of-a-forgotten-run](remove-takes-the-last-copy-of-a-forgotten-run.md): `remove` retired the only disk that held a forgotten run.
 - [remove-takes-the-last-live-founder](remove-takes-the-last-live-founder.md): `cluster remove` took the last founder that was up.
 - [remove-trusts-a-rotten-copy](remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
+- [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
 - [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
@@ -270,6 +276,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [results-data-exits-0-for-a-failed-run](results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
 - [results-data-needs-the-key](results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
 - [results-lost-through-interim](results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
+- [results-mixes-two-clusters-folders](results-mixes-two-clusters-folders.md): `results --data` mixed the folders of two clusters.
 - [results-out-waits-a-minute-for-each-result](results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
 - [results-share-three-disks](results-share-three-disks.md): A run's results went with three of twelve disks, and were still listed as saved.
 - [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
@@ -281,6 +288,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
+- [saved-result-comes-back-unconfirmed](saved-result-comes-back-unconfirmed.md): A client heard of a run's end before any index had it.
 - [second-check-fells-leader-after-leader](second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-fetch-deletes-the-manifest](second-fetch-deletes-the-manifest.md): Repeating a finished download deleted its manifest.
@@ -304,6 +312,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [status-drops-queued-requests](status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
 - [status-json-zeroes-a-finished-run](status-json-zeroes-a-finished-run.md): `status --json` gave a finished run 0 objects and 0 requests.
+- [status-says-failed-during-a-recovery](status-says-failed-during-a-recovery.md): `status` listed a forgotten run as failed while a recovery added it.
 - [steady-delay-stops-the-cluster](steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
 - [strangers-use-up-the-descriptors](strangers-use-up-the-descriptors.md): Idle connections without the key stopped a cluster from saving.
 - [stream-ignores-credit](stream-ignores-credit.md): Requests from a stream were never held back.
@@ -312,6 +321,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [surplus-copies-are-never-dropped](surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stayed when that was back.
+- [surviving-disk-stops-the-recomputing](surviving-disk-stops-the-recomputing.md): Any surviving disk kept a restored run from computing its lost results.
 - [task-cell-never-forgotten](task-cell-never-forgotten.md): A restored task's future was never forgotten.
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.

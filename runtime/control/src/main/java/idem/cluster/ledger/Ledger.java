@@ -77,10 +77,7 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
                 new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
-            case Entry.Restore restore ->
-                withNothingArchived()
-                        .restore(restore.run(), restore.startInAnyFormat())
-                        .showingHolds();
+            case Entry.Restore restore -> withNothingArchived().restore(restore).showingHolds();
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,
@@ -348,6 +345,17 @@ public record Ledger(
         return runFor(submit.identity(), submit.origin()).isPresent() || deletions.mayInclude(submit)
                 ? with(roster)
                 : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
+    }
+
+    private Ledger restore(Entry.Restore entry) {
+        String identity = entry.run().identity();
+        boolean arriving = entry.moreFollows()
+                && runWithIdentity(identity).map(RunRecord::isArriving).orElse(true);
+        Ledger next = restore(entry.run(), entry.startInAnyFormat());
+        return next.runWithIdentity(identity)
+                .filter(run -> arriving && run.cutShort())
+                .map(run -> next.holding(run.arriving()))
+                .orElse(next);
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */

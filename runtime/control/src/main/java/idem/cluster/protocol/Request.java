@@ -156,8 +156,12 @@ public sealed interface Request {
         public static final int MOST_BYTES = 4 << 20;
     }
 
-    /** Asks a node what its disk holds. */
-    record Inventory() implements ForMachine {}
+    /** Asks a node what its disk holds. Without a {@code part}, it chooses how many there are, and answers with the first. */
+    record Inventory(@Nullable InventoryPart part) implements ForMachine {
+        public Inventory() {
+            this(InventoryPart.WHOLE);
+        }
+    }
 
     /** Asks a node which of some durable blobs its disk has, with the right bytes. */
     record ReadBack(List<String> hashes) implements ForMachine {}
@@ -286,9 +290,9 @@ public sealed interface Request {
     record SkipRuns(long lastRun) implements ForLeader {}
 
     /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
-    record Restore(RunListing run, @Nullable RunStart start) implements ForLeader {
+    record Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) implements ForLeader {
         public Restore(RunListing run) {
-            this(run, null);
+            this(run, null, false);
         }
     }
 

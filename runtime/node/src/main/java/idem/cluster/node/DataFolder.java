@@ -27,6 +27,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -110,6 +111,13 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Returns {@link Identity#cluster} for such a folder, unless that is lost. It changes nothing. */
+    static OptionalInt clusterOf(Path root) {
+        return MirroredFile.read(root.resolve("identity")).map(IDENTITIES::decode).stream()
+                .mapToInt(Identity::cluster)
+                .findAny();
+    }
+
     static IOException ofAnotherCluster(Path root) {
         return new BadSetupException(root + " belongs to another cluster; choose another folder, or delete this one");
     }
@@ -177,7 +185,8 @@ final class DataFolder implements AutoCloseable {
     /** Notes how to start the runs that the replicas have as running. Call it before they open, since they may be from a backup. */
     void keepStarts(ResultIndex index) {
         var file = new StartsFile(root);
-        RunStarts starts = file.readWith(OfflineVoterReader.readAll(control()));
+        RunStarts starts =
+                file.readWith(OfflineVoterReader.readAll(control(), run -> run.withResults(List.of(), List.of())));
         index.spare(starts);
         try {
             file.keep(starts, index);
